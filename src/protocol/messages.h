@@ -257,6 +257,17 @@ struct SoftChunk {
   constexpr auto fields() { return std::tie(block, slot, pusch, width, offset, length); }
 };
 
+/// What some servers know of the uplink. It is gathered up the dealing tree, and all are told the result.
+struct LinkNews {
+  std::uint32_t arrived = 0;    ///< bytes from the link in the last slot, if they have seen a queue on it
+  std::uint32_t link_time = 0;  ///< that the samples of the slot before wanted, in nanoseconds
+  std::int32_t pressure =
+      0;  ///< its bytes that were refused for want of a longer window, less those by the cores
+  std::uint8_t stretch = 0;  ///< the greatest Stretch that any of them has
+  std::uint8_t needed = 0;   ///< and that any port or site needed
+  constexpr auto fields() { return std::tie(arrived, link_time, pressure, stretch, needed); }
+};
+
 /// Up the dealing tree: link bytes that the senders give up for good, and bytes that they still want.
 struct LinkReport {
   static constexpr std::uint8_t kType = 87;
@@ -267,10 +278,8 @@ struct LinkReport {
   std::uint32_t overdue = 0;  ///< for one block, which is of no use in part
   std::uint32_t conforming = 0;
   std::uint32_t excess = 0;
-  std::uint32_t arrived = 0;  ///< from the link in the last slot, if the senders have seen a queue on it
-  constexpr auto fields() {
-    return std::tie(slot, downlink, tier, spare, overdue, conforming, excess, arrived);
-  }
+  LinkNews news = {};
+  constexpr auto fields() { return std::tie(slot, downlink, tier, spare, overdue, conforming, excess, news); }
 };
 
 /// Down the tree: the answer to one LinkReport.
@@ -280,8 +289,8 @@ struct LinkDeal {
   bool downlink = false;
   std::uint8_t tier = 0;
   std::uint32_t bytes = 0;
-  std::uint32_t delivered = 0;  ///< the sum of every report's `arrived`
-  constexpr auto fields() { return std::tie(slot, downlink, tier, bytes, delivered); }
+  LinkNews news = {};
+  constexpr auto fields() { return std::tie(slot, downlink, tier, bytes, news); }
 };
 
 /// To the partner: all that the sender has granted of a site's slot, in nanoseconds by the cost tables. From

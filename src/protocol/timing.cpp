@@ -49,6 +49,11 @@ Timing::Timing(const Settings& settings)
   constexpr Nanos kEnoughToDecode = micros(300);
   samples_window =
       kSlotTime - std::clamp<Nanos>(kEnoughToDecode - (last_result - samples_due), 0, kSlotTime / 10);
+  // The last block to arrive must have time to be decoded, lost in a crash, and decoded by the partner. Of a
+  // long deadline the cores keep half.
+  constexpr Nanos kToDecodeTwice = micros(450);
+  const Nanos spare = last_result - samples_due - settings.silence - kToDecodeTwice;
+  longest_window = kSlotTime + std::max<Nanos>(std::min(spare, (last_result - samples_due) / 2), 0);
 
   last_downlink = gate - fibre;
   downlink_window = std::min(percent(last_downlink - submitted, 50), kSlotTime);

@@ -75,6 +75,9 @@ class RadioUnit final : public node::Node {
           return slot && for_each_entry<Refusal>(payload, [&](const auto& refusal) {
                    return uplink_.on_refusal(datagram, *slot, refusal);
                  });
+        case Pace::kType:
+          return for_each_entry<Pace>(payload,
+                                      [&](const auto& pace) { return uplink_.on_pace(datagram, pace); });
         case Verdict::kType:
           return for_each_entry<Verdict>(payload, [&](const auto& verdict) {
             return is_plausible(verdict.attempt.slot) && uplink_.on_verdict(datagram, verdict);

@@ -111,6 +111,18 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   return true;
 }
 
+bool Uplink::on_pace(const node::Datagram& datagram, const protocol::Pace& pace) {
+  OpenSlot* open = find(pace.slot);
+  if (open == nullptr) return true;
+  const auto [start, length] = pace.window;
+  if (!open->pair.has(datagram.envelope.from) || start < 0 || length <= 0 ||
+      length > context_.timing.longest_window - start)
+    return false;
+  // The two servers differ only if one has missed the dealer's news.
+  if (open->granted == 0 || pace.window.end() > open->window.end()) open->window = pace.window;
+  return true;
+}
+
 bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal) {
   OpenSlot* open = find(slot);
   if (open == nullptr || datagram.arrived > context_.settings.deadline_of(slot)) return true;
@@ -209,7 +221,12 @@ void Uplink::start_stream(OpenSlot& open) {
       open.sections[count++] = {attempt.section, attempt.samples.data()};
     }
   }
-  open.stream = {open.slot, open.sections.span().first(count)};
+  // What takes longest to decode must not arrive last.
+  const std::span sections = open.sections.span().first(count);
+  std::ranges::sort(sections, std::greater(), [](const fronthaul::SectionData& one) {
+    return std::pair(one.section.bytes(), -one.section.id);
+  });
+  open.stream = {open.slot, sections};
 }
 
 Nanos Uplink::advance(OpenSlot& open) {
@@ -232,8 +249,9 @@ Nanos Uplink::advance(OpenSlot& open) {
     start_stream(open);
   }
   while (!open.stream.done()) {
-    const Nanos due = slot_end(open.slot) +
-                      protocol::next_paced(settings, context_.self.index(), context_.timing.samples_window,
+    const Nanos due = slot_end(open.slot) + open.window.start +
+                      protocol::next_paced(settings, context_.self.index(),
+                                           open.window.length * context_.timing.samples_window / kSlotTime,
                                            open.stream.bytes_done(), open.stream.bytes());
     if (now < due) return due;
     std::size_t done = open.stream.sections_done();

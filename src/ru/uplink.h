@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/slot_ring.h"
+#include "protocol/sample_windows.h"
 #include "ru/custody.h"
 #include "ru/failing_carriers.h"
 #include "ru/pair_chooser.h"
@@ -19,6 +20,7 @@ class Uplink {
 
   /// Messages for a slot that is over are ignored. These return whether the message was good.
   bool on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section);
+  bool on_pace(const node::Datagram& datagram, const protocol::Pace& pace);
   bool on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal);
   bool on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict);
 
@@ -35,6 +37,7 @@ class Uplink {
   struct OpenSlot {
     Slot slot = slot_at(kLongAgo);
     protocol::Pair pair;
+    protocol::SampleWindow window;
     ArenaArray<Attempt> attempts;
     std::size_t undecided = 0;
     std::size_t granted = 0;

@@ -1,3 +1,4 @@
+#include "protocol/sample_windows.h"
 #include "ru/played_pool.h"
 
 namespace ranpool::ru {
@@ -47,6 +48,25 @@ class Uplink : public PlayedPool {
  private:
   std::uint16_t prbs_ = 0;
 };
+
+TEST_F(Uplink, SamplesAreSpreadOverTheWindowThatCameWithTheGrant) {
+  constexpr protocol::SampleWindow kWindow{micros(300), micros(800)};
+  plan(stage.settings.prbs);
+  stage.say({kOwner}, kSite, protocol::Pace{kSlot, kWindow});
+  grant(kOwner, 16);
+  stage.run_until(slot_end(kSlot) + kWindow.start - 1);
+  EXPECT_TRUE(samples().empty());
+  const Nanos last = only_outcome().samples_sent - slot_end(kSlot);
+  EXPECT_GT(last, kWindow.start + kWindow.length / 2);
+  EXPECT_LE(last, kWindow.end());
+}
+
+TEST_F(Uplink, AWindowThatEndsTooLateIsNotFollowed) {
+  plan(stage.settings.prbs);
+  stage.say({kOwner}, kSite, protocol::Pace{kSlot, {micros(600), micros(600)}});
+  grant();
+  EXPECT_LE(only_outcome().samples_sent, slot_end(kSlot + 1));
+}
 
 class LargeSlot : public PlayedPool {
  protected:

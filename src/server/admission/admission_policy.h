@@ -49,7 +49,11 @@ class AdmissionPolicy {
   /// Answers for an offered block, which already has its link bytes. It is granted if it fits, and if this
   /// host has more time free than the request names.
   virtual void take_offer(Request& request) { request.refuse(Cause::kCores); }
+  /// Neither of the pair had the cores for an offered block.
+  virtual void on_offer_failed(const Request& /*request*/) {}
 
+  /// When the sites are to send what they are granted.
+  virtual protocol::SampleWindow samples(Slot /*slot*/) const { return {}; }
   /// The share of the link that the pool has granted for this slot.
   virtual double downlink_use(Slot /*slot*/) const { return 0; }
   /// The work that could be added now without making any admitted slot late.

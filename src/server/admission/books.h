@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/slot_ring.h"
+#include "protocol/sample_windows.h"
 #include "protocol/timing.h"
 #include "server/admission/slot_counter.h"
 
@@ -62,6 +63,14 @@ struct alignas(64) LinkPage {
   SlotCounter dealt;
 };
 
+/// What decides how far the samples' windows are stretched.
+struct alignas(64) WindowPage {
+  SlotCounter stretch;    ///< one more than the slot's, once its first plan has come
+  SlotCounter wanted;     ///< link bytes, but for those that the cores refused
+  SlotCounter pressure;   ///< as in LinkNews
+  SlotCounter site_time;  ///< the longest that a site's own link would take
+};
+
 /// One slot of the host's port, in bytes.
 struct alignas(64) PortPage {
   SlotCounter own;
@@ -84,8 +93,17 @@ struct HostBooks {
       : slots(protocol::Timing(settings).open_slots),
         link{SlotRing<LinkPage>(slots), SlotRing<LinkPage>(slots)},
         port(slots),
-        path(slots) {
+        path(slots),
+        window(slots),
+        windows(settings) {
     for (int lane = 0; lane < lane_count; ++lane) lanes.emplace_back(slots, settings);
+  }
+
+  /// When the sites send a slot's samples. That of a slot without a plan yet may still change.
+  protocol::SampleWindow samples(Slot slot) const {
+    const std::int64_t fixed = window[slot].stretch.get(slot);
+    return windows.at(slot, fixed > 0 ? static_cast<protocol::Stretch>(fixed - 1)
+                                      : stretch.load(std::memory_order_relaxed));
   }
 
   Slot slots;
@@ -93,6 +111,10 @@ struct HostBooks {
   std::array<SlotRing<LinkPage>, 2> link;  ///< by direction
   SlotRing<PortPage> port;
   SlotRing<PathPage> path;
+  SlotRing<WindowPage> window;
+  protocol::SampleWindows windows;
+  alignas(64) std::atomic<protocol::Stretch> stretch =
+      protocol::kUnknownStretch;  ///< as the dealer last said
 
   /// Of all jobs so far: what they took, and what the table says of them.
   alignas(64) std::atomic<Nanos> spent = 0;

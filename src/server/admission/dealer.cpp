@@ -64,7 +64,7 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
     table.children.clear();
     table.in_time = 0;
     table.dealt = false;
-    table.for_the_late = table.delivered = 0;
+    table.for_the_late = 0;
   }
   if (table.children.size() == table.children.capacity() ||
       std::ranges::count(table.children, child, &Child::id) > 0) {
@@ -103,9 +103,13 @@ void Dealer::close(Table& table, int tier) {
     sum.spare = on_wire(std::int64_t{sum.spare} + report.spare);
     sum.conforming = on_wire(std::int64_t{sum.conforming} + report.conforming);
     sum.excess = on_wire(std::int64_t{sum.excess} + report.excess);
-    sum.arrived = on_wire(std::int64_t{sum.arrived} + report.arrived);
+    sum.news = {on_wire(std::int64_t{sum.news.arrived} + report.news.arrived),
+                on_wire(std::int64_t{sum.news.link_time} + report.news.link_time),
+                signed_on_wire(std::int64_t{sum.news.pressure} + report.news.pressure),
+                std::max(sum.news.stretch, report.news.stretch),
+                std::max(sum.news.needed, report.news.needed)};
   }
-  table.delivered = sum.arrived;
+  table.news = sum.news;
   if (sum.tier == tiers_.size()) {
     deal(table, tier, with_credit(sum));
   } else {
@@ -156,8 +160,7 @@ void Dealer::deal(Table& table, int tier, std::int64_t bytes) {
 }
 
 void Dealer::answer(NodeId child, const Table& table, int tier, std::int64_t bytes) {
-  const LinkDeal answer{table.slot, downlink_, static_cast<std::uint8_t>(tier), on_wire(bytes),
-                        table.delivered};
+  const LinkDeal answer{table.slot, downlink_, static_cast<std::uint8_t>(tier), on_wire(bytes), table.news};
   if (child == context_.self) {
     on_deal(answer);
   } else {
@@ -173,7 +176,7 @@ bool Dealer::on_deal(const LinkDeal& answer) {
   }
   Table& table = tiers_[answer.tier - 1][answer.slot];
   if (table.slot == answer.slot && table.in_time > 0 && !table.dealt) {
-    table.delivered = answer.delivered;
+    table.news = answer.news;
     deal(table, answer.tier - 1, answer.bytes);
   }
   return true;

@@ -44,7 +44,7 @@ class Dealer {
     boost::container::static_vector<Child, DealingTree::kFanOut * DealingTree::kDealersPerSpan> children;
     std::size_t in_time = 0;  ///< children in the sum that went up; 0 until it has
     bool dealt = false;
-    std::uint32_t delivered = 0;    ///< as in LinkDeal
+    protocol::LinkNews news;
     std::int64_t for_the_late = 0;  ///< set aside for a child that usually reports, and has not
   };
 

@@ -9,7 +9,8 @@ namespace ranpool::server {
 /// A host's port, as one shard sees it.
 class HostPort {
  public:
-  HostPort(const protocol::Settings& settings, HostBooks& books) : shares_(settings), pages_(books.port) {}
+  HostPort(const protocol::Settings& settings, HostBooks& books)
+      : shares_(settings), books_(books), pages_(books.port) {}
 
   void on_handed_in(Slot slot, std::int64_t bytes) { pages_[slot].handed_in.add(slot, bytes); }
   std::int64_t handed_in(Slot slot) const { return pages_[slot].handed_in.get(slot); }
@@ -22,9 +23,20 @@ class HostPort {
 
   /// The uplink slot that `fits` and `has_queue` are about.
   void look_at(Slot slot) {
-    queue_ = 0;
-    for (Slot earlier = slot - pages_.size() / 2; earlier < slot; ++earlier)
-      queue_ = std::max<std::int64_t>(queue_ + own(earlier) + partners(earlier) - share_ - shares_.spare, 0);
+    const double rate = static_cast<double>(share_ + shares_.spare) / kSlotTime;
+    const auto start_of = [&](Slot one) { return slot_start(one) + books_.samples(one).start; };
+    Nanos busy_until = kLongAgo;
+    for (Slot earlier = slot - pages_.size() / 2; earlier < slot; ++earlier) {
+      if (const auto bytes = static_cast<double>(own(earlier) + partners(earlier)); bytes > 0)
+        busy_until = std::max(busy_until, start_of(earlier)) + static_cast<Nanos>(bytes / rate);
+    }
+    queue_ = static_cast<std::int64_t>(rate *
+                                       static_cast<double>(std::max<Nanos>(busy_until - start_of(slot), 0)));
+    room_ = static_cast<std::int64_t>(static_cast<double>(share_) * books_.samples(slot).slots());
+  }
+  /// The window in which a slot's samples would fit, if the host's own were this many bytes.
+  Nanos time_for(Slot slot, std::int64_t bytes) const {
+    return (bytes + partners(slot)) * kSlotTime / share_;
   }
   bool has_queue() const { return queue_ > 0; }
   /// A pair's servers get the same samples, so the host's own sites have half of the port whatever its
@@ -33,8 +45,8 @@ class HostPort {
     const Slot slot = request.place.slot;
     const std::int64_t ahead = queue_ + own(slot);
     // Their plans may not all be here yet.
-    const std::int64_t theirs = std::min(std::max(partners(slot), partners(slot - 1)), share_ / 2);
-    return (ahead == 0 && request.largest == 0) || ahead + theirs + request.work.bytes <= share_;
+    const std::int64_t theirs = std::min(std::max(partners(slot), partners(slot - 1)), room_ / 2);
+    return (ahead == 0 && request.largest == 0) || ahead + theirs + request.work.bytes <= room_;
   }
   void take(const Request& request) {
     pages_[request.place.slot].own.add(request.place.slot, request.work.bytes);
@@ -52,9 +64,11 @@ class HostPort {
   std::int64_t partners(Slot slot) const { return pages_[slot].partners.get(slot); }
 
   protocol::PortShares shares_;
+  const HostBooks& books_;
   SlotRing<PortPage>& pages_;
   std::int64_t share_ = shares_.uplink;  ///< of a slot, for the uplink
   std::int64_t queue_ = 0;  ///< the bytes that earlier slots leave ahead of the one that is looked at
+  std::int64_t room_ = 0;   ///< in its window
 };
 
 }  // namespace ranpool::server

@@ -38,6 +38,7 @@ class ShardCores {
   void expect(const SiteSlot& place, Work more);
   CoreLedger& lane(int index) { return lanes_[index]; }
   const CoreLedger& lane(int index) const { return lanes_[index]; }
+  const HostPort& port() const { return port_; }
   const CoreMeter& meter() const { return meter_; }
   Slot present() const { return present_; }
 

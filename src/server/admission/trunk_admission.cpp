@@ -1,6 +1,6 @@
 #include "server/admission/trunk_admission.h"
 
-#include "protocol/composer.h"
+#include "protocol/block_limit.h"
 
 namespace ranpool::server {
 namespace {
@@ -36,6 +36,7 @@ std::size_t usual_requests(const protocol::Settings& settings, Direction directi
 TrunkAdmission::TrunkAdmission(const AdmissionSetup& setup)
     : settings_(setup.settings),
       timing_(settings_),
+      books_(setup.books),
       path_(setup.books.path),
       cores_(setup),
       governor_(settings_),
@@ -66,6 +67,7 @@ TrunkAdmission::Queue& TrunkAdmission::open(Direction direction, Slot slot) {
     // After a stall, their slot is long over.
     queue.requests.clear();
     queue = {.slot = slot, .requests = std::move(queue.requests)};
+    if (direction == Direction::kUplink) stretcher_.on_plan(slot);
   }
   if (std::ranges::count(way.open, &queue) == 0) way.open.push_back(&queue);
   return queue;
@@ -102,7 +104,8 @@ bool TrunkAdmission::tick(Nanos now, const Measurements& measured) {
                                   last.refusals.get(slot - 1) > 0);
   const double link = governor_.bytes_per_slot();
   const auto largest = static_cast<double>(protocol::uplink_bytes(settings_, settings_.prbs, phy::kMaxMcs));
-  cores_.tick(now, measured, static_cast<Nanos>(std::min(largest / link, 1.0) * kSlotTime));
+  cores_.tick(now, measured,
+              std::max(stretcher_.delay(), static_cast<Nanos>(std::min(largest / link, 1.0) * kSlotTime)));
   for (Way& way : ways_) {
     way.tokens.set_rate({link / settings_.sites,
                          cores_.meter().host_rate() * kSlotTime * settings_.servers / settings_.sites});
@@ -139,30 +142,37 @@ void TrunkAdmission::on_partners_plan(Slot slot) {
 void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
   Queue& queue = open(posting.direction, posting.place.slot);
   ++queue.plans;
+  const Slot slot = posting.place.slot;
+  const double slots = posting.direction == Direction::kUplink ? samples(slot).slots() : 1;
   if (posting.at_standby) queue.bytes += standbys_part();
   if (posting.message_bytes) {
     if (posting.direction == Direction::kUplink && posting.place.partner) queue.bytes -= standbys_part();
     const double use = posting.direction == Direction::kDownlink
                            ? kDownlinkUse * static_cast<double>(timing_.downlink_window) / kSlotTime
-                           : 1;
+                           : slots;
     queue.bytes +=
         static_cast<std::int64_t>(use * static_cast<double>(guarantee(ticked_))) - *posting.message_bytes;
+    // Later slots' messages cross within a long window.
+    queue.bytes -=
+        std::llround(std::max(slots - 1, 0.0) * settings_.uplink_copies * protocol::kUplinkBytesPerSite);
   }
   way_of(posting.direction).tokens.rank(requests);
   double bytes = 0;
   for (Request& request : requests) {
     // The oldest goes whatever its size, or a large one never would.
     bytes += request.bytes;
-    if (bytes > settings_.site_gbps / 8 * kSlotTime && &request != requests.data())
+    if (bytes > settings_.site_gbps / 8 * kSlotTime * slots && &request != requests.data())
       request.refuse(Cause::kSiteLink);
     queue.requests.push_back(request);
   }
+  if (posting.direction == Direction::kUplink) stretcher_.on_asked_by_a_site(slot, bytes);
 }
 
 Nanos TrunkAdmission::decide(Direction direction, Nanos now, std::vector<Request>& answers) {
   Way& way = way_of(direction);
   std::erase_if(way.open, [&](Queue* queue) {
     serve(direction, *queue, now);
+    const std::size_t first = answers.size();
     std::erase_if(queue->requests, [&](const Request& request) {
       if (is_open(request)) return false;
       if (request.answer != Answer::kRefused) {
@@ -173,6 +183,8 @@ Nanos TrunkAdmission::decide(Direction direction, Nanos now, std::vector<Request
       answers.push_back(request);
       return true;
     });
+    if (direction == Direction::kUplink)
+      stretcher_.on_answers(queue->slot, std::span(answers).subspan(first));
     return queue->requests.empty();
   });
   return way.open.empty() ? kNever : now + kPoll;
@@ -331,7 +343,10 @@ std::optional<protocol::LinkReport> TrunkAdmission::take_report(Nanos now, Nanos
     if (!report) continue;
     report->downlink = direction == Direction::kDownlink;
     const Slot last = slot_at(now) - 1;
-    if (!report->downlink) report->arrived = on_wire(path_[last].arrived.get(last));
+    if (!report->downlink) {
+      report->news = stretcher_.news_of(report->slot - 1, governor_.bytes_per_slot(), cores_.port());
+      report->news.arrived = on_wire(path_[last].arrived.get(last));
+    }
     return report;
   }
   return std::nullopt;
@@ -339,7 +354,8 @@ std::optional<protocol::LinkReport> TrunkAdmission::take_report(Nanos now, Nanos
 
 void TrunkAdmission::on_deal(Nanos now, const protocol::LinkDeal& deal) {
   way_of(deal.downlink ? Direction::kDownlink : Direction::kUplink).link.on_deal(deal.slot, deal.bytes);
-  path_[slot_at(now)].delivered.raise(slot_at(now), deal.delivered);
+  path_[slot_at(now)].delivered.raise(slot_at(now), deal.news.arrived);
+  if (!deal.downlink) stretcher_.on_news(deal.slot - 1, deal.news);
 }
 
 }  // namespace ranpool::server

@@ -4,6 +4,7 @@
 #include "server/admission/link_arbiter.h"
 #include "server/admission/link_governor.h"
 #include "server/admission/shard_cores.h"
+#include "server/admission/stretcher.h"
 #include "server/admission/token_buckets.h"
 
 namespace ranpool::server {
@@ -31,6 +32,8 @@ class TrunkAdmission final : public AdmissionPolicy {
   void expect(const SiteSlot& place, Work more) override { cores_.expect(place, more); }
   bool is_settled(Slot slot, Nanos now) const override;
   void take_offer(Request& request) override;
+  void on_offer_failed(const Request& request) override { stretcher_.on_offer_failed(request); }
+  protocol::SampleWindow samples(Slot slot) const override { return books_.samples(slot); }
   double downlink_use(Slot slot) const override { return way_of(Direction::kDownlink).link.use(slot); }
   Nanos slack() const override { return cores_.lane(0).slack().least(); }
   bool has_spare_time() const override { return has_spare_time_; }
@@ -73,9 +76,11 @@ class TrunkAdmission final : public AdmissionPolicy {
 
   const protocol::Settings& settings_;
   const protocol::Timing timing_;
+  HostBooks& books_;
   SlotRing<PathPage>& path_;
   ShardCores cores_;
   LinkGovernor governor_;
+  Stretcher stretcher_{settings_, books_};
   std::array<Way, 2> ways_;
   std::vector<int> home_sites_;  ///< the shard's that have this server first in their list
   std::vector<Slot> heard_;      ///< by site

@@ -182,8 +182,12 @@ void UplinkAdmission::on_answer(const Request& request) {
 
 void UplinkAdmission::grant(UplinkSlot& slot, Attempt& attempt) {
   attempt.admission.state = State::kAnswered;
-  slot.admission.granted += attempt.work;
   const Nanos by = slot.is_owner ? grants_.time_of(slot.slot) : kLongAgo;
+  if (slot.admission.granted.all() == 0) {
+    if (const protocol::SampleWindow window = policy_.samples(slot.slot); window != protocol::SampleWindow{})
+      parts_.sites.to(*slot.site, by).add(protocol::Pace{slot.slot, window});
+  }
+  slot.admission.granted += attempt.work;
   parts_.sites.to(*slot.site, by).add_control({slot.slot}, section_of(slot, attempt));
   if (!slot.is_owner) tell_now(slot);
 }
@@ -237,6 +241,7 @@ void UplinkAdmission::take(UplinkSlot& slot, Attempt& attempt, protocol::Offer o
     slot.admission.has_news = true;
     if (grants_.passed(slot.slot)) tell_now(slot);
   } else if (slot.is_owner) {
+    policy_.on_offer_failed(request);
     refuse(slot, attempt, request.cause);
   } else {
     if (is_expected && offer.free != protocol::Offer::kFull) expect(slot, expected);

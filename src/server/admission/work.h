@@ -35,6 +35,9 @@ struct Work {
 inline std::uint32_t on_wire(std::int64_t amount) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(amount, 0, INT32_MAX));
 }
+inline std::int32_t signed_on_wire(std::int64_t amount) {
+  return static_cast<std::int32_t>(std::clamp<std::int64_t>(amount, -INT32_MAX, INT32_MAX));
+}
 
 /// Fetching a job from another core's cache. Without it, slots of many small blocks would be underestimated.
 inline constexpr Nanos kPerJob = 500;

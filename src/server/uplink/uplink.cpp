@@ -165,9 +165,12 @@ void Uplink::reject(Attempt& attempt, const protocol::BlockId& block, const nr::
 UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
   const protocol::Timing& timing = parts_.context.timing;
   const Nanos since = datagram.arrived - slot_start(number);
-  parts_.context.count(since < kSlotTime              ? Counter::rx_early
-                       : since > timing.finish_target ? Counter::rx_late
-                                                      : Counter::rx_on_time);
+  const bool is_late =
+      since > timing.finish_target &&
+      since > timing.finish_target + (parts_.admission.policy().samples(number).end() - kSlotTime) / 2;
+  parts_.context.count(since < kSlotTime ? Counter::rx_early
+                       : is_late         ? Counter::rx_late
+                                         : Counter::rx_on_time);
   UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
   if (slot == nullptr || slot->site_boot != datagram.envelope.boot) return nullptr;
   prefetch_to_write(slot->attempts.span().data(),

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <tuple>
+#include <vector>
+
+#include "protocol/settings.h"
+
+namespace ranpool::protocol {
+
+/// When the sites send one tick's samples. Each spreads its own evenly, so the window's length says how many
+/// bytes the tick may have of the link and of each port.
+struct SampleWindow {
+  Nanos start = 0;  ///< from the slot's end
+  Nanos length = kSlotTime;
+
+  Nanos end() const { return start + length; }
+  double slots() const { return static_cast<double>(length) / kSlotTime; }
+  constexpr auto fields() { return std::tie(start, length); }
+  bool operator==(const SampleWindow&) const = default;
+};
+
+/// Server, before its first grant of a slot whose window is not the plain one.
+struct Pace {
+  static constexpr std::uint8_t kType = 79;
+  Slot slot = 0;
+  SampleWindow window;
+  constexpr auto fields() { return std::tie(slot, window); }
+};
+
+/// How far the pool's windows are on the way from the plain ones to the longest.
+using Stretch = std::uint8_t;
+inline constexpr Stretch kUnknownStretch = 0;  ///< no load has been seen yet, so it counts as full
+inline constexpr Stretch kNoStretch = 1;
+inline constexpr Stretch kFullStretch = 255;
+
+/// Shares the link's time among the ticks. A tick that may have more samples than those after it, as under
+/// TDD, takes of their time, as far as the deadline lets it. At any one stretch, no two windows overlap.
+class SampleWindows {
+ public:
+  explicit SampleWindows(const Settings& settings);
+
+  SampleWindow at(Slot tick, Stretch stretch) const;
+  /// The most by which any tick's last sample is later than in the plain window.
+  Nanos delay(Stretch stretch) const;
+  /// The least at which the tick's window is this long, or as long as it gets.
+  Stretch stretch_for(Slot tick, Nanos length) const;
+
+ private:
+  const SampleWindow& full(Slot tick) const {
+    const Slot period = std::ssize(full_);
+    return full_[(tick % period + period) % period];
+  }
+
+  std::vector<SampleWindow> full_;  ///< of each tick until the carriers' patterns repeat
+};
+
+}  // namespace ranpool::protocol

@@ -1,0 +1,12 @@
+# As sim-admit-tdd-link, but it is the servers' ports that need the longer window.
+# expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
+# expect: promises.on_time and fronthaul.dropped == 0
+# expect: uplink.refused_for.port == 0 and uplink.played_share >= 0.95
+seed: 4101
+duration_s: 0.1
+sites: 24
+pool: {servers: 4, cores_per_server: 8, port_gbps: 100, uppers: 2}
+fronthaul: {gbps: 288, site_gbps: 50, transport: dpdk}
+carrier: {tdd: DDDSU, antennas: 4}
+traffic: {uplink_load: 0.05, downlink_load: 0.24, site_skew: 0.4, snr_db: [-1, 22]}
+simulation: {phy: modelled}
