@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/aired_messages.h"
+#include "protocol/bit_sequence.h"
 #include "ru/failing_carriers.h"
 #include "support/stage.h"
 
@@ -88,7 +89,7 @@ TEST_F(BlankCounts, HaveEverySlotThatWasLostOrRejectedThoughTheApplicationDoesNo
   for (Slot slot = 210; slot < 310; ++slot) stage.application.add(0, slot, 1, 0, 4, 5);
   stage.application.add(0, 250, 1, 0, 4, 5);
   stage.passes = [](const fake::Packet& packet, NodeId to) {
-    return to != kSite || !packet.has(fronthaul::kIqData) ||
+    return to != kSite || !packet.has(protocol::BitSequence::kType) ||
            packet.entries<protocol::SlotContext>().at(0).slot % 5 != 1;
   };
   stage.run_until(slot_start(500));
