@@ -7,6 +7,7 @@
 #include <new>
 
 #include "base/prefetch.h"
+#include "nr/coding/crc.h"
 #include "nr/coding/decoder.h"
 #include "phy/compressed_grid.h"
 #include "phy/decode_cost.h"
@@ -87,7 +88,11 @@ class LdpcPhy final : public Phy {
   bool finish(Decoding& decoding) override {
     const Progress progress(decoding);
     if (!progress.all_passed()) return false;
-    if (nr::transport_block_passes(prepared_at(decoding.scratch).format, progress.block())) return true;
+    const nr::TransportFormat& format = prepared_at(decoding.scratch).format;
+    // With no check to follow, a plugged-in decoder's word for the CRC of a single code block is not enough.
+    if (decoding.needs_parity ? nr::crc(format.crc, progress.block().first(format.decoded_bytes())) == 0
+                              : nr::transport_block_passes(format, progress.block()))
+      return true;
     // Some code block passed wrongly, and nothing says which.
     progress.clear();
     return false;

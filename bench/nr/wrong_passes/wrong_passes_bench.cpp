@@ -59,10 +59,10 @@ struct Size {
 };
 
 [[maybe_unused]] const bool kRegistered = [] {
-  // CRC16 but for the last three: one code block under CRC24, then 4 and 35.
+  // CRC16 but for the last three: one code block under CRC24, then two and four.
   for (const Size size :
        {Size{1, 0, 6'000'000}, Size{1, 5, 6'000'000}, Size{1, 27, 500'000}, Size{4, 10, 300'000},
-        Size{11, 20, 100'000}, Size{80, 10, 10'000}, Size{273, 27, 1000}}) {
+        Size{8, 20, 100'000}, Size{11, 20, 100'000}, Size{80, 10, 10'000}}) {
     benchmark::RegisterBenchmark("wrong_passes", wrong_passes)
         ->ArgsProduct({{size.prbs}, {size.mcs}, {10, 90}})
         ->ArgNames({"prbs", "mcs", "failing"})

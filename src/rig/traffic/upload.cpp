@@ -31,8 +31,9 @@ Upload::Upload(const Scenario& scenario, int site) {
   block_.prbs = std::min(
       {traffic.file_prbs, protocol::most_block_prbs(scenario.settings), scenario.settings.prbs_of(carrier)});
   block_.mean_snr_db = channel.mean_snr_db(block_.user);
-  block_.mcs = LinkAdaptation(scenario, carrier, Direction::kUplink)
-                   .choose_mcs(block_.mean_snr_db, block_.prbs, block_.layers, random);
+  const LinkAdaptation link(scenario, carrier, Direction::kUplink);
+  block_.layers = link.choose_layers(block_.mean_snr_db);
+  block_.mcs = link.choose_mcs(block_.mean_snr_db, block_.prbs, block_.layers, random);
   // The smallest block, 4 PRBs at MCS 0, has 16 bytes.
   bytes_per_block_ = protocol::checked_bytes(scenario.settings.carrier(carrier).block_check,
                                              phy::short_block_bytes(block_.prbs, block_.mcs, block_.layers)) -
