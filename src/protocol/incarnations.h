@@ -28,6 +28,8 @@ class Incarnations {
   /// Of the node's newest known life, or 0.
   Boot boot_of(NodeId node) const { return of(node).boot; }
   Life life_of(NodeId node) const { return of(node).life; }
+  /// Takes the sender for its node's present start.
+  void adopt(const node::Envelope& from);
 
   /// Another start of this upper node that some peer follows, or 0.
   Boot rival() const { return rival_; }
@@ -48,7 +50,6 @@ class Incarnations {
 
   Known& of(NodeId node) { return known_[static_cast<std::size_t>(node.kind())][node.index()]; }
   const Known& of(NodeId node) const { return known_[static_cast<std::size_t>(node.kind())][node.index()]; }
-  void adopt(const node::Envelope& from);
   void on_superseded(Context& context, const node::Envelope& from, const Superseded& said);
   void correct(Context& context, const node::Envelope& stale);
 

@@ -354,25 +354,6 @@ TEST(Search, OldFailuresStayFixed) {
   EXPECT_GE(coverage.schedules, 3U);
 }
 
-/// Plays the files of tests/search/open whose names begin so. The mark covers that symptom alone.
-void expect_mended(std::string_view bug, std::string_view prefix, std::string_view symptom) {
-  Coverage coverage;
-  int failures = 0;
-  for (const auto& file : std::filesystem::directory_iterator(RANPOOL_SOURCE_DIR "/tests/search/open")) {
-    if (!file.path().filename().string().starts_with(prefix)) continue;
-    const auto failure = judge(load_scenario(file.path()), coverage);
-    if (!failure) continue;
-    EXPECT_EQ(failure->headline, symptom) << file.path();
-    ++failures;
-  }
-  const test::OpenBug open_bug(bug);
-  EXPECT_EQ(failures, 0);
-}
-
-TEST(Search, APoolOfTwoServersServesAfterReplacements) {
-  expect_mended("H92", "unserved", "left a site without uplink");
-}
-
 TEST(Search, SwampedServersServeEverySite) {
   Coverage coverage;
   Scenario scenario = load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/swamped-servers-end-no-block.yaml",

@@ -40,7 +40,13 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
   liveness_.note_reached(context_, datagram);
   if (is_silent() || !context_.accepts(datagram)) return;
   const auto on_hello = [&](const Hello& hello) {
-    if (!liveness_.hear(datagram, now)) return;
+    if (!liveness_.hear(datagram, now)) {
+      // Only a shard has heard the newer start, and a server that counts as down sends shards nothing to
+      // correct.
+      const auto [life, boot] = liveness_.newest(from);
+      return context_.incarnations.adopt(
+          {.from = from, .life = life, .sent = datagram.envelope.sent, .boot = boot});
+    }
     update();
     Contact& sender = contacts_[from.index()];
     if (datagram.envelope.sent <= sender.newest_sent) return;

@@ -45,6 +45,11 @@ Liveness::State Liveness::state(NodeId server) const {
   return peer(server).state;
 }
 
+std::pair<Life, Boot> Liveness::newest(NodeId server) const {
+  const std::scoped_lock lock(lock_);
+  return {peer(server).life, peer(server).boot};
+}
+
 template <typename Edit>
 bool Liveness::change(Peer& other, Edit&& edit) {
   {
@@ -63,7 +68,7 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   const node::Envelope& envelope = datagram.envelope;
   Peer& sender = peer(envelope.from);
   const Life life = sender.life;
-  if (envelope.life < life) return false;
+  if (envelope.life < life || (envelope.life == life && envelope.boot != sender.boot)) return false;
   if (envelope.life == life && envelope.sent <= sender.newest_sent.load(kRelaxed)) return true;
   sender.newest_sent.store(envelope.sent, kRelaxed);
   if (datagram.arrived > sender.heard.load(kRelaxed)) sender.heard.store(datagram.arrived, kRelaxed);
@@ -77,6 +82,7 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
       // A shard that sees the new life must find the new epoch too, or it would count on the dead one's
       // copies.
       ++version_;
+      sender.boot = envelope.boot;
       sender.life = envelope.life;
     }
     // A dead server's last words may have waited in a shard's queue.
@@ -146,6 +152,19 @@ std::uint64_t Liveness::waiting_since(Nanos time) const {
     if (progress_[shard].wake.load(kRelaxed) < time) shards |= std::uint64_t{1} << shard;
   }
   return shards;
+}
+
+void Liveness::set_stage(int shard, Stage stage) {
+  if (stages_[shard] == stage) return;
+  const std::scoped_lock lock(lock_);
+  stages_[shard] = stage;
+}
+
+bool Liveness::rejoin(int shard) {
+  const std::scoped_lock lock(lock_);
+  if (stage() != Stage::kServing) return false;
+  stages_[shard] = Stage::kServing;
+  return true;
 }
 
 Liveness::Stage Liveness::stage() const {

@@ -47,6 +47,8 @@ class Liveness {
   std::uint64_t version() const { return version_.load(std::memory_order_acquire); }
   State state(NodeId server) const;
   Life life(NodeId server) const { return peer(server).life; }
+  /// That life, and the start that was first heard in it.
+  std::pair<Life, Boot> newest(NodeId server) const;
   Nanos heard(NodeId server) const { return peer(server).heard.load(std::memory_order_relaxed); }
   /// Returns whether to read the datagram: not if it is from a life known to be dead.
   bool hear(const node::Datagram& datagram, Nanos now);
@@ -85,7 +87,10 @@ class Liveness {
   /// Whether all shards that the server sends to have read as far as `time`. Any that has not is hurried.
   bool have_read(NodeId server, Nanos time);
 
-  void set_stage(int shard, Stage stage) { stages_[shard] = stage; }
+  void set_stage(int shard, Stage stage);
+  /// Takes a shard that has left back into service, if another still serves. Once all have left, none
+  /// returns.
+  bool rejoin(int shard);
   /// The earliest of the shards'.
   Stage stage() const;
 
@@ -98,6 +103,7 @@ class Liveness {
     std::atomic<Nanos> batch_sent = kLongAgo;
     std::atomic<std::uint64_t> readers = 0;  ///< a bit for each shard
     std::atomic<Life> life = 0;
+    std::atomic<Boot> boot = 0;
     std::atomic<bool> is_absent = true;
     std::atomic<bool> is_contact = false;
     State state;  ///< under the lock

@@ -58,8 +58,10 @@ void Drain::advance() {
     if (step_ != Step::kServing) enter(Step::kServing);
     return;
   }
-  // A site that has lost its other servers may come back.
-  if (step_ != Step::kLeft && (was_named() || step_ == Step::kServing)) enter(Step::kSheddingSites);
+  // A site that has lost its other servers may come back. The host then cannot leave, and its other shards'
+  // sites may need it too.
+  if (step_ == Step::kLeft ? peers_.host().rejoin(context_.shard) : was_named() || step_ == Step::kServing)
+    enter(Step::kSheddingSites);
   // Peers are told only once all shards are handing over.
   if (step_ == Step::kHandingOver && peers_.host().stage() < Liveness::Stage::kRetiring) quiet_ticks_ = 0;
   ++quiet_ticks_;
