@@ -29,6 +29,7 @@ struct Attempt {
   std::uint8_t more_layers = 0;  ///< beyond the first
 
   int layers() const { return 1 + more_layers; }
+  bool held_back = false;  ///< it had waited for the site's credit, which counts as one refusal
 };
 
 /// Server: it has the block in memory, and keeps it until the upper layers confirm it.

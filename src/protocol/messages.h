@@ -104,8 +104,9 @@ struct PlanHeader {
   /// The latest trip from the owner, by their two clocks.
   std::int32_t delay_from_owner = kNoDelay;
   RunId run = 0;
+  std::uint16_t waiting = 0;  ///< the site's devices have this many times the plan's load still to send
   constexpr auto fields() {
-    return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner, run);
+    return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner, run, waiting);
   }
 };
 
@@ -206,13 +207,10 @@ struct Done {
 /// sends the offer back as declined.
 struct Offer {
   static constexpr std::uint8_t kType = 82;
-  static constexpr std::int32_t kFull = std::numeric_limits<std::int32_t>::min();
   AttemptId attempt;
   std::uint8_t tokens = 0;  ///< how much of the queue it may use, up to 255
-  /// The work that the owner could still do without queueing, or kFull if the block does not fit there.
-  std::int32_t free = kFull;
   bool declined = false;
-  constexpr auto fields() { return std::tie(attempt, tokens, free, declined); }
+  constexpr auto fields() { return std::tie(attempt, tokens, declined); }
 };
 
 /// The sender holds this block.

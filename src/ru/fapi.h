@@ -32,6 +32,14 @@ struct PuschPdu {
   std::optional<nr::PuschPdu> whole = {};
 };
 
+/// What the pool is likely to grant of a site's next UL_TTI.request, over all of its carriers.
+struct Credit {
+  int pdus = 0;
+  int antenna_prbs = 0;  ///< each PDU takes its PRBs times its carrier's receive antennas
+  /// The pool has lately refused the site for want of room. Otherwise `antenna_prbs` is all of its carriers.
+  bool is_short = false;
+};
+
 /// All but kPass are a NACK to the UE, which sends the block again unless the MAC gives it up.
 enum class TbCrcStatus : std::uint8_t {
   kPass,     ///< the block is on two servers, and will be delivered
@@ -83,6 +91,13 @@ class Site {
 
   virtual ~Site() = default;
 
+  /// Before each UL_TTI.request. What is scheduled beyond the credit is likely to get kRefused, which wastes
+  /// a UE's transmission. The site's oldest unacknowledged block should go even if it is wider than that.
+  virtual void credit_indication(Slot /*slot*/, const Credit& /*credit*/) {}
+  /// After each UL_TTI.request: what still waits in the UEs, by their buffer status reports, in the credit's
+  /// `antenna_prbs`. By this the pool tells a site that surges from its neighbours. Without it, all that
+  /// is refused is taken to pile up.
+  virtual std::optional<std::int64_t> buffer_status() const { return std::nullopt; }
   /// UL_TTI.request, `harq.plan_lead_slots` before the slot: by carrier and then by first PRB, at most one a
   /// UE, and no two in one PRB of one symbol. A carrier at 15 kHz has them only in odd slots. Valid until the
   /// next call. Slots only go up, and are skipped after a stall. It is called if any of the site's carriers

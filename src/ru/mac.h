@@ -4,6 +4,7 @@
 
 #include "history/events.h"
 #include "phy/phy.h"
+#include "ru/fapi.h"
 
 namespace ranpool::ru {
 
@@ -15,6 +16,8 @@ struct PlannedBlock {
   Seq seq = 0;
   /// How many of this block's attempts have been refused or missed so far, up to 255.
   std::uint8_t waited = 0;
+
+  int antenna_prbs() const { return pusch.pdu.rb_size * pusch.antennas; }
 };
 
 struct Outcome {
@@ -37,6 +40,9 @@ class Mac {
  public:
   virtual ~Mac() = default;
 
+  /// Before and after each plan, as fapi::Site::credit_indication and fapi::Site::buffer_status.
+  virtual void on_credit(const fapi::Credit& /*credit*/) {}
+  virtual std::optional<std::int64_t> buffer_status() const { return std::nullopt; }
   /// The slot's uplink blocks, by carrier and then by PRB, at most one a user and
   /// Settings::kMaxBlocksPerPlan in all. Valid until the next call. Slots only go up, and are skipped
   /// after a stall.

@@ -15,26 +15,65 @@ namespace ranpool::ru {
 /// overloaded server would spend its slot on refusing, and never recover.
 ///
 /// A plan may have a quarter more entries than were granted, and some headroom. The headroom shrinks whenever
-/// the site is turned away, and comes back slowly.
+/// the site is turned away, and comes back slowly. Entries beyond that are cut. The credit also bounds the
+/// load, which is only advice: the servers refuse what does not fit.
 class PlanLimit {
  public:
-  explicit PlanLimit(const protocol::Settings& settings)
+  /// Some of a plan's blocks.
+  struct Tally {
+    std::size_t blocks = 0;
+    int antenna_prbs = 0;
+
+    void add(const PlannedBlock& block) { *this = {blocks + 1, antenna_prbs + block.antenna_prbs()}; }
+  };
+
+  PlanLimit(const protocol::Settings& settings, int site)
       : most_headroom_(std::max(kFlood * settings.servers / settings.sites, kLeastBurst)),
         short_plan_(std::min({kFlood * settings.servers / settings.sites, kLeastBurst, link_room(settings)})),
         headroom_(most_headroom_) {
+    for (int index = 0; index < settings.carriers_per_site; ++index) {
+      const protocol::Carrier& carrier = settings.carrier(site, index);
+      all_prbs_ += carrier.prbs * carrier.antennas;
+      least_prbs_ = std::max(least_prbs_, kLeastPrbs * carrier.antennas);
+    }
+    prbs_ = all_prbs_;
     chosen_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   }
 
   /// How a plan fared. A grant that came too late to use counts as turning its block away; silence does not.
-  void on_answer(std::size_t granted, std::size_t turned_away) {
+  void on_answer(Tally granted, Tally turned_away) {
     // An odd refusal in a long plan is no overload.
-    if (turned_away > granted / 8) {
+    if (turned_away.blocks > granted.blocks / 8) {
       headroom_ = std::clamp<std::size_t>(headroom_ - (headroom_ + 7) / 8, 1, kLeastBurst);
-      granted_ = std::max(granted, granted_ / 2);
+      granted_ = std::max(granted.blocks, granted_ / 2);
     } else {
       headroom_ = std::min(headroom_ + 1 + headroom_ / 8, most_headroom_);
-      granted_ = std::max(granted, granted_ - granted_ / 8);
+      granted_ = std::max(granted.blocks, granted_ - granted_ / 8);
     }
+    // A burst that is refused once or twice leaves the credit above what the site usually sends.
+    prbs_ += turned_away.antenna_prbs > granted.antenna_prbs / 8
+                 ? (granted.antenna_prbs + least_prbs_ - prbs_) / 4
+                 : prbs_ / 4 + least_prbs_;
+    prbs_ = std::min(prbs_, all_prbs_);
+    refused_ += turned_away.blocks > 0 ? turned_away.antenna_prbs : -(refused_ + 7) / 8;
+  }
+
+  /// A MAC fills its credit, so a site that is granted nothing must not have a whole short plan.
+  fapi::Credit credit() const {
+    const std::size_t blocks = std::max(limit(), std::min({short_plan_, most_, 2 * limit() - 1}));
+    return {static_cast<int>(blocks), prbs_, prbs_ < all_prbs_ || headroom_ < kLeastBurst};
+  }
+
+  /// What waits behind the plan that was last chosen, as in the PlanHeader.
+  std::uint16_t waiting(std::span<const PlannedBlock> blocks, std::optional<std::int64_t> buffer_status) {
+    Tally planned;
+    Tally chosen;
+    for (const PlannedBlock& block : blocks) planned.add(block);
+    for (const std::uint16_t index : chosen_) chosen.add(blocks[index]);
+    refused_ = std::min(refused_ + planned.antenna_prbs - chosen.antenna_prbs, kMostSlotsWaiting * all_prbs_);
+    const std::int64_t waiting = std::max<std::int64_t>(buffer_status.value_or(refused_), 0);
+    return static_cast<std::uint16_t>(
+        std::min<std::int64_t>(waiting / std::max(chosen.antenna_prbs, 1), UINT16_MAX));
   }
 
   /// How the samples of a slot's `sent` blocks fared. Every block has a part in every datagram, so a burst
@@ -47,7 +86,7 @@ class PlanLimit {
 
   /// The indices of the blocks to ask for, in order: the ones that have waited longest.
   std::span<const std::uint16_t> choose(Slot slot, std::span<const PlannedBlock> blocks) {
-    const std::size_t limit = std::min(granted_ + granted_ / 4 + headroom_, most_);
+    const std::size_t limit = this->limit();
     chosen_.resize(blocks.size());
     std::iota(chosen_.begin(), chosen_.end(), 0);
     if (chosen_.size() <= std::max(limit, std::min(short_plan_, most_))) return chosen_;
@@ -66,6 +105,12 @@ class PlanLimit {
   /// Samples that were granted before a pair died are lost for this long, and that is no congestion.
   static constexpr int kSlotsOfACrash = 8;
 
+  /// The credit always has room for this many more than were granted.
+  static constexpr int kLeastPrbs = 32;
+  static constexpr int kMostSlotsWaiting = 100;
+
+  std::size_t limit() const { return std::min(granted_ + granted_ / 4 + headroom_, most_); }
+
   /// The entries that take a quarter of what a site's share of the link leaves. Plans that booked all of it
   /// would never be granted, and so never get shorter.
   static int link_room(const protocol::Settings& settings) {
@@ -79,6 +124,11 @@ class PlanLimit {
   std::size_t headroom_;
   std::size_t granted_ = 0;  ///< the most lately
   std::size_t most_ = protocol::Settings::kMaxBlocksPerPlan;
+  // In the credit's unit.
+  int all_prbs_ = 0;
+  int least_prbs_ = 0;
+  int prbs_ = 0;
+  int refused_ = 0;     ///< lately
   int slots_lost_ = 0;  ///< in a row
   std::vector<std::uint16_t> chosen_;
 };

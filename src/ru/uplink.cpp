@@ -13,7 +13,7 @@ Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& 
       chooser_(chooser),
       custody_(custody),
       outbox_(context, chooser.pair().owner),
-      limit_(context.settings),
+      limit_(context.settings, context.self.index()),
       phase_(static_cast<Nanos>(protocol::phase_of(context.self.index()) * kSlotTime)),
       slots_(context.timing.open_slots),
       plans_(context.timing.plan_sent, 1),
@@ -30,6 +30,7 @@ void Uplink::plan(Slot slot) {
   newest_ = slot;
   chooser_.set_recalling(custody_.is_recalling());
   protocol::PlanHeader header = chooser_.start_plan(slot, outbox_);
+  mac_.on_credit(limit_.credit());
   const std::span<const PlannedBlock> blocks = custody_.plan(slot);
   OpenSlot& open = slots_[slot];
   open.slot = slot;
@@ -52,6 +53,7 @@ void Uplink::plan(Slot slot) {
     }
   }
 
+  if (!chosen.empty()) header.waiting = limit_.waiting(blocks, mac_.buffer_status());
   header.run = custody_.run().id();
   header.total = static_cast<std::uint16_t>(open.attempts.size());
   outbox_.readdress(header.pair.owner, header.pair.standby);
@@ -100,11 +102,10 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   if (section != wanted) return false;
   if (attempt.ended || attempt.section.width != 0) return true;
   if (open->captured) {
-    ++open->turned_away;
+    open->turned_away.add(attempt.block);
     return true;
   }
-  ++open->granted;
-  open->granted_prbs += section.prbs * pusch.antennas;
+  open->granted.add(attempt.block);
   attempt.section = section;
   attempt.outcome.server = server;
   --open->undecided;
@@ -119,7 +120,7 @@ bool Uplink::on_pace(const node::Datagram& datagram, const protocol::Pace& pace)
       length > context_.timing.longest_window - start)
     return false;
   // The two servers differ only if one has missed the dealer's news.
-  if (open->granted == 0 || pace.window.end() > open->window.end()) open->window = pace.window;
+  if (open->granted.blocks == 0 || pace.window.end() > open->window.end()) open->window = pace.window;
   return true;
 }
 
@@ -131,7 +132,7 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
     return false;
   Attempt& attempt = open->attempts[refusal.index];
   if (attempt.ended || attempt.section.width != 0) return true;
-  ++open->turned_away;
+  open->turned_away.add(attempt.block);
   // Like a late grant, it leaves the attempt to be missed.
   if (datagram.arrived > slot_end(slot)) return true;
   attempt.outcome.server = datagram.envelope.from;
@@ -241,7 +242,7 @@ Nanos Uplink::advance(OpenSlot& open) {
     // A simulated radio works ahead, each site at its own time, and at once if it has much to do.
     const bool works_ahead = open.undecided == 0 && radio_.foresees();
     const Nanos due = works_ahead ? slot_start(open.slot) + phase_ * 3 / 4 : slot_end(open.slot);
-    if (now < due && (!works_ahead || open.granted_prbs <= phy::kMaxPrbs)) return due;
+    if (now < due && (!works_ahead || open.granted.antenna_prbs <= phy::kMaxPrbs)) return due;
     open.captured = true;
   }
   if (open.received < open.attempts.size()) {

@@ -40,10 +40,9 @@ class Uplink {
     protocol::SampleWindow window;
     ArenaArray<Attempt> attempts;
     std::size_t undecided = 0;
-    std::size_t granted = 0;
-    std::size_t turned_away = 0;
+    PlanLimit::Tally granted;
+    PlanLimit::Tally turned_away;
     bool limit_told = false;
-    int granted_prbs = 0;      ///< of all antennas
     bool captured = false;     ///< or begun to be
     std::size_t received = 0;  ///< the attempts that the radio is through with
     ArenaArray<fronthaul::SectionData> sections;

@@ -1,3 +1,3 @@
-ranpool_library(server ranpool::protocol ranpool::phy ranpool::spool)
+ranpool_library(server ranpool::cores ranpool::protocol ranpool::phy ranpool::spool)
 file(GLOB parts CONFIGURE_DEPENDS */*.cpp)
 target_sources(ranpool_server PRIVATE ${parts})

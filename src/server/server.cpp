@@ -20,7 +20,7 @@ class Server final : public node::Node {
     for (int shard = 0; shard < settings.shards; ++shard)
       parts_.push_back(make_shard(settings, shard, host.part(shard), shared_));
     parts_.push_back(std::make_unique<Heartbeats>(settings, self, host.part(settings.shards),
-                                                  shared_.liveness, shared_.books.heartbeats));
+                                                  shared_.liveness, shared_.books.cores.heartbeats));
   }
 
   Node& part(int index) override { return *parts_.at(index); }

@@ -1,5 +1,4 @@
 # Most sites surge both ways on small servers, and one dies at about that moment.
-# open bug: T2
 # seeds: 5076 to 5090
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time

@@ -268,6 +268,17 @@ TEST_F(OwnMac, AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaim
   EXPECT_EQ(mac->given_up_until(3), 3);
 }
 
+TEST_F(OwnMac, ABlockThatWaitsForCreditIsNotGivenUp) {
+  end(send(0), End::kFailed);
+  end(send(1), End::kAcked);
+  mac->on_credit({.pdus = 1, .antenna_prbs = 32, .is_short = true});
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  mac->on_credit({});
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
 TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
   protocol::Settings& settings = deployment.settings;
   settings.each_carrier.assign(settings.carriers(), settings.carrier(0));

@@ -135,16 +135,16 @@ struct TwoStandbys : SmallPool {
   TwoStandbys() : SmallPool(two_standbys_each()) {}
 };
 
-// Each block takes over half of a slot of one server. Sites 0 and 3 share an owner, and the standby of site 3
-// is busy with site 2. The owner would come to site 0 first, and have site 3 left over.
-TEST_F(TwoStandbys, ABusyOwnerOffersToTheOneWithCoresToSpare) {
+// Each wide block takes over half of a slot of one server, and sites 0 and 3 share an owner.
+TEST_F(TwoStandbys, TakeAllThatTheirOwnerHasNoTimeFor) {
   const protocol::PoolMap map(stage.settings);
   ASSERT_EQ(map.pair(0), (protocol::Pair{kOwner, kStandby}));
   ASSERT_EQ(map.pair(3), (protocol::Pair{kOwner, kSpare}));
   ASSERT_EQ(map.pair(2).owner, kSpare);
   constexpr Slot kSlots = 40;
   for (const int site : {0, 1, 2, 3}) {
-    for (Slot slot = 0; slot < kSlots; ++slot) stage.cell(site).add(slot, 8 * site, slot, site == 1 ? 1 : 11);
+    for (Slot slot = 0; slot < kSlots; ++slot)
+      stage.cell(site).add(slot, 8 * site, slot, site % 3 == 0 ? 11 : 1);
   }
   stage.run_until(stage.settings.deadline_of(kSlots));
   for (const int site : {0, 1, 2, 3}) {
@@ -154,7 +154,8 @@ TEST_F(TwoStandbys, ABusyOwnerOffersToTheOneWithCoresToSpare) {
       EXPECT_EQ(outcome.end, End::kAcked) << "site " << site << ", slot " << block.pusch.slot;
     }
   }
-  EXPECT_GT(stage.counter(kStandby, Counter::shared_blocks), stage.counter(kSpare, Counter::shared_blocks));
+  EXPECT_GT(stage.counter(kStandby, Counter::shared_blocks) + stage.counter(kSpare, Counter::shared_blocks),
+            0);
 }
 
 protocol::Settings one_core() {

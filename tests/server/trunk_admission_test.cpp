@@ -56,7 +56,8 @@ class OneHost : public testing::Test {
                             one.waited});
       }
       host->on_arrival(sites[site], slot_start(slot_) + timing.uplink.opens, 100);
-      host->post({.place = place, .message_bytes = 0}, requests);
+      // A site that asks for this many has far more behind them.
+      host->post({.place = place, .message_bytes = 0, .waiting = requests.size() >= 4 ? 200 : 0}, requests);
     }
     const Nanos now = slot_start(slot_) + timing.uplink.reports;
     std::vector<Request> answered;

@@ -305,10 +305,13 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
     any = any || has_uplink(index);
   }
   if (slot < 0 || !any) return {};
+  site_.credit_indication(slot, credit_);
   // The site's own list may change under the calls that follow.
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
   for (const PuschPdu& pdu : request_) schedule(slot, pdu);
+  // A block that waits for credit has not been forgotten.
+  if (credit_.is_short) return plan_;
   for (int index = 0; index < settings.carriers_per_site; ++index) {
     if (!has_uplink(index)) continue;
     if (Requests& its = requests_[index]; its.uncounted > 0) {

@@ -37,6 +37,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
           node::Counters& counters, fapi::Site& site, bool has_served);
 
+  void on_credit(const fapi::Credit& credit) override { credit_ = credit; }
+  std::optional<std::int64_t> buffer_status() const override { return site_.buffer_status(); }
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return window(user).mark; }
@@ -141,6 +143,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   fapi::Site& site_;
   std::vector<Ue> ues_;
   std::vector<fapi::PuschPdu> request_;
+  fapi::Credit credit_;
   std::vector<ru::PlannedBlock> plan_;
   /// By symbol, the first PRB that the plan has left free on its last carrier.
   std::array<int, kSymbolsPerSlot> free_from_{};

@@ -6,6 +6,9 @@
 namespace ranpool::rig {
 namespace {
 
+/// That holds its check at any MCS.
+constexpr int kNarrowestBlock = 4;
+
 /// With a trace, the model adds only surges.
 std::vector<double> modelled_loads(const Scenario& scenario) {
   return scenario.traffic.trace_rows ? std::vector<double>{} : site_loads(scenario, Direction::kUplink);
@@ -51,6 +54,8 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
       harq_(scenario, site, state_.harq, log_, counters),
       channel_(scenario, site),
       model_(scenario, site, Direction::kUplink, modelled_loads(scenario)),
+      short_in_(scenario.settings.carriers_per_site, slot_at(kLongAgo)),
+      held_in_(scenario.settings.users_per_site(), slot_at(kLongAgo)),
       served_in_(scenario.settings.users_per_site(), -1) {
   const protocol::Settings& settings = scenario.settings;
   plan_.reserve(std::min(protocol::Settings::kMaxBlocksPerPlan, settings.users_per_site()));
@@ -83,10 +88,48 @@ std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
     for (ModelDemand& demand : demands_) demand.advance(slot);
     if (trace_) trace_->advance(slot);
   }
-  for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
-    if (settings.carries(first_carrier_ + carrier, Direction::kUplink, slot)) plan_carrier(carrier);
+  share_out_credit();
+  const int carriers = settings.carriers_per_site;
+  for (int turn = 0; turn < carriers; ++turn) {
+    const int carrier = (first_turn_ + turn) % carriers;
+    if (settings.carries(first_carrier_ + carrier, Direction::kUplink, slot))
+      plan_carrier(carrier, carriers - turn);
   }
+  std::ranges::rotate(plan_, std::ranges::partition_point(plan_, [&](const ru::PlannedBlock& block) {
+                        return block.pusch.carrier >= first_carrier_ + first_turn_;
+                      }));
+  if (!plan_.empty()) first_turn_ = credit_.is_short ? (first_turn_ + 1) % carriers : 0;
   return plan_;
+}
+
+// Retransmissions come first, whichever carrier they are on.
+void Cell::share_out_credit() {
+  const protocol::Settings& settings = scenario_.settings;
+  left_ = left_for_new_ = credit_;
+  oldest_ = nullptr;
+  for (int carrier = 0; credit_.is_short && carrier < settings.carriers_per_site; ++carrier) {
+    if (!settings.carries(first_carrier_ + carrier, Direction::kUplink, slot_)) continue;
+    const std::vector<Harq::Block*>& waiting = harq_.waiting(carrier);
+    if (!waiting.empty() && (oldest_ == nullptr || waiting.front()->born < oldest_->born))
+      oldest_ = waiting.front();
+    for (const Harq::Block* block : waiting) {
+      const int load = block->prbs * settings.carrier(first_carrier_ + carrier).antennas;
+      if (load > left_for_new_.antenna_prbs) continue;
+      left_for_new_.antenna_prbs -= load;
+      if (--left_for_new_.pdus <= 0) break;
+    }
+  }
+}
+
+std::optional<std::int64_t> Cell::buffer_status() const {
+  std::int64_t waiting = 0;
+  if (barred_ || slot_start(slot_) >= scenario_.duration) return 0;
+  for (int carrier = 0; carrier < scenario_.settings.carriers_per_site; ++carrier) {
+    waiting += ((demands_.empty() ? 0 : demands_[carrier].waiting_prbs()) +
+                (trace_ ? trace_->waiting_prbs(carrier) : 0)) *
+               scenario_.settings.carrier(first_carrier_ + carrier).antennas;
+  }
+  return waiting;
 }
 
 void Cell::begin(Slot slot) {
@@ -98,17 +141,23 @@ void Cell::begin(Slot slot) {
   state_.origin.front() = Origin::kHasPlanned;
 }
 
-void Cell::plan_carrier(int carrier) {
+void Cell::plan_carrier(int carrier, int carriers_left) {
   carrier_ = first_carrier_ + carrier;
   next_prb_ = 0;
-  const int carriers_left = scenario_.settings.carriers_per_site - carrier;
+  antennas_ = scenario_.settings.carrier(carrier_).antennas;
   most_blocks_ = plan_.size() + (protocol::Settings::kMaxBlocksPerPlan - plan_.size()) / carriers_left;
 
   plan_retransmissions(carrier);
   if (barred_ || slot_start(slot_) >= scenario_.duration) return;
+  is_uncut_ = true;
   plan_upload();
   if (trace_) trace_->serve(carrier, *this);
+  is_uncut_ = false;
   if (!demands_.empty()) demands_[carrier].serve(*this);
+  // The model cuts its data to fit, but a row of a trace waits until all of it does.
+  const int spare = scenario_.settings.prbs_of(carrier_) - next_prb_;
+  if (credit_.is_short && free_prbs() < (trace_ ? spare : std::min(spare, kNarrowestBlock)))
+    short_in_[carrier] = slot_;
 }
 
 void Cell::plan_retransmissions(int carrier) {
@@ -126,8 +175,14 @@ void Cell::plan_retransmissions(int carrier) {
       pass_over(block.user);
     } else if (served(block.user) || block.prbs > prbs - next_prb_) {
       *kept++ = &block;
+    } else if (credit_.is_short && &block != oldest_ &&
+               (left_.pdus <= 0 || block.prbs * antennas_ > left_.antenna_prbs)) {
+      held_in_[block.user - first_user_] = slot_;
+      *kept++ = &block;
     } else {
-      harq_.resend(block, slot_);
+      if (block.prbs * antennas_ <= left_.antenna_prbs) left_.antenna_prbs -= block.prbs * antennas_;
+      --left_.pdus;
+      harq_.resend(block, slot_, block.waited == 0 && held_in_[block.user - first_user_] > block.slot);
       add_to_plan(block);
     }
   }
@@ -143,13 +198,23 @@ void Cell::plan_upload() {
       block.prbs > free_prbs()) {
     return;
   }
-  add_to_plan(harq_.start(block, slot_));
+  start(block, credit_.is_short);
   log_.commit();
 }
 
 int Cell::free_prbs() const {
-  return plan_.size() < most_blocks_ && harq_.has_room() ? scenario_.settings.prbs_of(carrier_) - next_prb_
-                                                         : 0;
+  if (plan_.size() >= most_blocks_ || !harq_.has_room()) return 0;
+  const int free = scenario_.settings.prbs_of(carrier_) - next_prb_;
+  if (!credit_.is_short || (is_uncut_ && plan_.empty() && oldest_ == nullptr)) return free;
+  return left_for_new_.pdus > 0 ? std::clamp(left_for_new_.antenna_prbs / antennas_, 0, free) : 0;
+}
+
+void Cell::start(const NewBlock& block, bool held_back) {
+  for (fapi::Credit* left : {&left_, &left_for_new_}) {
+    left->antenna_prbs -= block.prbs * antennas_;
+    --left->pdus;
+  }
+  add_to_plan(harq_.start(block, slot_, held_back));
 }
 
 void Cell::add_to_plan(const Harq::Block& block) {

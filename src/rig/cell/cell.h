@@ -27,6 +27,8 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   Cell(const Cell&) = delete;
   Cell& operator=(const Cell&) = delete;
 
+  void on_credit(const fapi::Credit& credit) override { credit_ = credit; }
+  std::optional<std::int64_t> buffer_status() const override;
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   bool hears_in_hindsight() const override { return true; }
@@ -73,9 +75,11 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   Nanos time_of_plan(Slot slot) const { return slot_start(slot - scenario_.settings.plan_lead_slots); }
   void begin(Slot slot);
   void leave_if_spent(UserId user);
-  void plan_carrier(int carrier);
+  void share_out_credit();
+  void plan_carrier(int carrier, int carriers_left);
   void plan_retransmissions(int carrier);
   void plan_upload();
+  void start(const NewBlock& block, bool held_back);
   void add_to_plan(const Harq::Block& block);
 
   int free_prbs() const override;
@@ -83,7 +87,8 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   bool accepts(UserId user) const override { return harq_.upload().is_from(user) || may_start(user); }
   void pass_over(UserId user) override { served_in_[user - first_user_] = slot_; }
   void place(const NewBlock& block) override {
-    if (!harq_.upload().is_from(block.user)) add_to_plan(harq_.start(block, slot_));
+    if (!harq_.upload().is_from(block.user))
+      start(block, block.arrived <= short_in_[carrier_ - first_carrier_]);
   }
   bool may_start(UserId user) const { return !served(user) && harq_.may_start(user); }
   bool served(UserId user) const { return served_in_[user - first_user_] >= slot_; }
@@ -102,12 +107,22 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   std::optional<Churn> churn_;
   bool barred_ = false;
 
+  fapi::Credit credit_;
+  int first_turn_ = 0;          ///< the carrier that is planned first
+  std::vector<Slot> short_in_;  ///< by carrier: the last slot in which the credit left some of it unused
+  std::vector<Slot> held_in_;   ///< by user: the same in which it kept a retransmission waiting
+
   // The plan being made.
+  fapi::Credit left_;                    ///< of the credit, for retransmissions
+  fapi::Credit left_for_new_;            ///< beyond what those need
+  const Harq::Block* oldest_ = nullptr;  ///< which needs no credit
+  bool is_uncut_ = false;                ///< the data that is being served cannot be cut to fit the credit
   std::vector<ru::PlannedBlock> plan_;
   std::vector<Slot> served_in_;  ///< ahead of the slot while a place must stay empty
   Slot slot_ = 0;
   CarrierId carrier_ = 0;
   int next_prb_ = 0;
+  int antennas_ = 1;
   std::size_t most_blocks_ = 0;
 };
 

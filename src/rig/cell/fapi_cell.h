@@ -17,6 +17,9 @@ class FapiCell final : public ru::Mac, private fapi::Site {
   FapiCell(const Scenario& scenario, int site, history::Recorder& history, Cell& cell, MutableBytes surviving,
            bool has_served);
 
+  void on_credit(const fapi::Credit& credit) override { mac_.on_credit(credit); }
+  /// For both of its bases.
+  std::optional<std::int64_t> buffer_status() const override { return cell_.buffer_status(); }
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return mac_.mark(user); }
@@ -35,6 +38,7 @@ class FapiCell final : public ru::Mac, private fapi::Site {
   bool has_open_blocks() const override { return mac_.has_open_blocks(); }
 
  private:
+  void credit_indication(Slot /*slot*/, const fapi::Credit& credit) override { cell_.on_credit(credit); }
   std::span<const fapi::PuschPdu> ul_tti_request(Slot slot, fapi::Ues& ues) override;
   void crc_indication(Slot slot, const fapi::PuschPdu& pdu, fapi::TbCrcStatus status) override;
   void error_indication(Slot slot, const fapi::PuschPdu& pdu, std::string_view reason) override;

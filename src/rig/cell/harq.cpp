@@ -174,7 +174,7 @@ bool Harq::may_start(UserId user) const {
          window.next - window.mark < protocol::Settings::kWindow;
 }
 
-const Harq::Block& Harq::start(const NewBlock& block, Slot slot) {
+const Harq::Block& Harq::start(const NewBlock& block, Slot slot, bool held_back) {
   // If this is undone, the block is merely one more that is free.
   if (free_.empty()) free_.push_back(state_.blocks_used.front()++);
   const std::uint32_t index = free_.back();
@@ -195,13 +195,15 @@ const Harq::Block& Harq::start(const NewBlock& block, Slot slot) {
                                      .transmission = 0,
                                      .waited = 0,
                                      .failures = 0,
-                                     .stage = Stage::kOnAir};
+                                     .stage = Stage::kOnAir,
+                                     .held_back = static_cast<std::uint8_t>(held_back)};
   link(index);
   return state_.blocks[index];
 }
 
-void Harq::resend(Block& block, Slot slot) {
+void Harq::resend(Block& block, Slot slot, bool held_back) {
   log_.edit(block).slot = slot;
+  block.held_back = static_cast<std::uint8_t>(held_back);
   block.stage = Stage::kOnAir;
   log_.commit();
 }
@@ -266,7 +268,8 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
                                  .first_offer = block.slot == block.born,
                                  .first_try = block.failures == 0,
                                  .gives_up = gives_up,
-                                 .more_layers = block.more_layers};
+                                 .more_layers = block.more_layers,
+                                 .held_back = block.held_back != 0};
   log_.edit(block).stage = outcome.end == End::kAcked || gives_up ? Stage::kFree : Stage::kWaiting;
   if (outcome.end == End::kAcked) {
     Window& window = log_.edit(state_.windows[block.user - first_user_]);
@@ -281,6 +284,10 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
   log_.commit(attempt);
 
   ru::count_outcome(counters_, attempt.slot, outcome);
+  if (attempt.held_back && outcome.end != End::kRefused) {
+    counters_.add(node::Counter::refused);
+    counters_.add(node::Counter::refused_for_plan_limit);
+  }
   if (outcome.end == End::kAcked) {
     increment(state_.progress.front().acked);
     unlink(block);

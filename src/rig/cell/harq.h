@@ -44,6 +44,7 @@ class Harq {
     std::uint8_t waited;
     std::uint8_t failures;
     Stage stage;
+    std::uint8_t held_back;  ///< as in its latest history::Attempt; padding before 0.7.0
 
     int layers() const { return 1 + more_layers; }
   };
@@ -83,11 +84,11 @@ class Harq {
   /// Whether the user has a free process and room in its window.
   bool may_start(UserId user) const;
   /// Puts a new block on the air, with two edits that the caller commits.
-  const Block& start(const NewBlock& block, Slot slot);
+  const Block& start(const NewBlock& block, Slot slot, bool held_back = false);
 
   /// The carrier's blocks that wait to go again, oldest first. Whoever calls `resend` takes the block out.
   std::vector<Block*>& waiting(int carrier) { return waiting_[carrier]; }
-  void resend(Block& block, Slot slot);
+  void resend(Block& block, Slot slot, bool held_back = false);
 
   /// Null if the user has no open attempt in that slot.
   Block* on_air(UserId user, Slot slot);

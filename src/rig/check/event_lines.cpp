@@ -45,12 +45,12 @@ void EventLines::line(std::string_view event, const auto& format, const auto&...
 void EventLines::add(const history::StoredAttempt& event) {
   line("attempt",
        FMT_COMPILE(R"("carrier":{},"slot":{},"user":{},"seq":{},"digest":"{}","end":"{}","t_us":{},)"
-                   R"("deadline_us":{},"prbs":{},"mcs":{},"layers":{},"transmission":{},"server":"{}"{})"),
+                   R"("deadline_us":{},"prbs":{},"mcs":{},"layers":{},"transmission":{},"server":"{}"{}{})"),
        settings_.carrier_of(event.user), event.slot, user_of(event), count_of(event.seq),
        Hex(event.digest).text(), kEndNames[static_cast<std::size_t>(event.end)], us(event.t),
        us(settings_.deadline_of(event.slot) - event.clock_offset), event.prbs, event.mcs, event.layers(),
-       event.transmission, event.server.name(),
-       std::string_view(event.gives_up ? R"(,"gives_up":true)" : ""));
+       event.transmission, event.server.name(), std::string_view(event.gives_up ? R"(,"gives_up":true)" : ""),
+       std::string_view(event.held_back ? R"(,"held_back":true)" : ""));
 }
 
 void EventLines::add(const history::Hold& event) {

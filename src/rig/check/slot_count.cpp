@@ -13,7 +13,7 @@ void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
   const End end = attempt.end == End::kRefused && attempt.samples_sent != kNever ? End::kMissed : attempt.end;
   const phy::Pusch pusch = pusch_of(run_.settings, attempt);
   outcomes_.push_back({attempt.slot, attempt.seq, attempt.user, attempt.server, attempt.prbs, end,
-                       attempt.transmission, attempt.first_offer, attempt.first_try,
+                       attempt.transmission, attempt.first_offer, attempt.first_try, attempt.held_back,
                        static_cast<std::uint32_t>(pusch.bytes()), pusch.code_blocks(),
                        phy::cost(run_.phy, pusch)});
 }
@@ -26,6 +26,11 @@ void SlotCount::add(Sums& sums, const Outcome& outcome) const {
   if (outcome.end == End::kRefused) {
     sums[Sums::kRefusedPrbs] += outcome.prbs;
     return;
+  }
+  if (outcome.held_back) {
+    ++sums[Sums::kRefused];
+    sums[Sums::kPrbs] += outcome.prbs;
+    sums[Sums::kRefusedPrbs] += outcome.prbs;
   }
   sums[Sums::kCodeBlocks] += outcome.code_blocks;
   const bool unanswered = outcome.end == End::kMissed && !outcome.server;
@@ -76,7 +81,7 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
     } else if (excuse.unrecorded_loss) {
       run_.count_lossy(findings_, slot, *excuse.unrecorded_loss);
     }
-  } else if (sums[Sums::kRefused] < outcomes.size()) {
+  } else if (sums[Sums::kRefused] < sums.attempts()) {
     sums[Sums::kSlotsAdmitted] = sums[Sums::kSlotsOnTime] = 1;
   }
   if (slot_start(slot) < run_.scenario.duration) new_prbs_ += sums[Sums::kFirstOfferPrbs];

@@ -24,6 +24,7 @@ class SlotCount {
     std::uint8_t transmission = 0;
     bool first_offer = false;
     bool first_try = false;
+    bool held_back = false;
     std::uint32_t bytes = 0;
     std::int32_t code_blocks = 0;
     Nanos cost = 0;  ///< by the table

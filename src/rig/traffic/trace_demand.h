@@ -40,6 +40,7 @@ class TraceDemand {
   /// Drops the rows before the slot.
   void skip_to(Slot slot);
   void serve(int carrier, Grid& grid);
+  std::int64_t waiting_prbs(int carrier) const { return state_.queues[carrier].prbs; }
 
  private:
   TraceRow& row_at(int carrier, std::uint64_t position) {

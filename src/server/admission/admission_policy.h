@@ -5,8 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "cores/meter.h"
 #include "protocol/pool_map.h"
-#include "server/admission/core_meter.h"
+#include "server/admission/books.h"
 #include "server/admission/request.h"
 
 namespace ranpool::server {
@@ -24,7 +25,7 @@ class AdmissionPolicy {
   // A baseline needs none of the rest.
 
   /// Once a slot. Returns whether the link's rate was lowered.
-  virtual bool tick(Nanos /*now*/, const Measurements& /*measured*/) { return false; }
+  virtual bool tick(Nanos /*now*/, const cores::Measurements& /*measured*/) { return false; }
   /// As CostScale.
   virtual double scale() const { return 1; }
   /// Decoding beyond this much is left for the block's next attempt.
@@ -46,8 +47,7 @@ class AdmissionPolicy {
   virtual void expect(const SiteSlot& /*place*/, Work /*more*/) {}
   /// Whether this host's own sites have been served.
   virtual bool is_settled(Slot /*slot*/, Nanos /*now*/) const { return true; }
-  /// Answers for an offered block, which already has its link bytes. It is granted if it fits, and if this
-  /// host has more time free than the request names.
+  /// Answers for an offered block, which already has its link bytes. It is granted if it fits.
   virtual void take_offer(Request& request) { request.refuse(Cause::kCores); }
   /// Neither of the pair had the cores for an offered block.
   virtual void on_offer_failed(const Request& /*request*/) {}

@@ -1,55 +1,14 @@
 #pragma once
 
 #include <array>
-#include <deque>
-#include <numeric>
-#include <utility>
-#include <vector>
 
-#include "base/slot_ring.h"
+#include "cores/books.h"
 #include "protocol/sample_windows.h"
 #include "protocol/timing.h"
-#include "server/admission/slot_counter.h"
 
 /// All that a host's shards share of admission. It is only counters: each shard decides for its own sites,
 /// and learns for itself from the same sums.
 namespace ranpool::server {
-
-/// The work that some cores have been promised, in the cost tables' nanoseconds.
-struct CoreBooks {
-  struct alignas(64) Page {
-    SlotCounter uplink;
-    SlotCounter packets;   ///< the part of it that is
-    SlotCounter longest;   ///< what repeating its slowest block would take of all the cores
-    SlotCounter takeover;  ///< the largest `domains`
-    SlotCounter offered;   ///< to standbys, of conforming work
-    SlotCounter downlink;
-    SlotCounter conforming_downlink;  ///< asked for
-    SlotCounter excess_downlink;      ///< the same
-  };
-  /// What each of a pair would have to take from the other.
-  struct Pair {
-    SlotCounter theirs;
-    SlotCounter ours;
-    SlotCounter domains;  ///< for a failure domain's first server: `theirs` of all that would die with it
-  };
-
-  CoreBooks(Slot slots, int servers) : pages(slots), first_in_domain(servers) {
-    for (int server = 0; server < servers; ++server) partners.emplace_back(slots);
-    std::iota(first_in_domain.begin(), first_in_domain.end(), 0);
-  }
-  CoreBooks(Slot slots, const protocol::Settings& settings) : CoreBooks(slots, settings.servers) {
-    for (int& first : first_in_domain) {
-      const NodeId server = NodeId::server(std::exchange(first, 0));
-      while (settings.apart(NodeId::server(first), server)) ++first;
-    }
-  }
-
-  SlotRing<Page> pages;
-  std::deque<SlotRing<Pair>> partners;         ///< by server
-  std::vector<int> first_in_domain;            ///< the same
-  alignas(64) std::atomic<Nanos> backlog = 0;  ///< what slots that are over have really left undone
-};
 
 /// One slot of one direction of the link, in bytes.
 struct alignas(64) LinkPage {
@@ -91,13 +50,12 @@ struct HostBooks {
   /// Core c runs only the jobs of lane `c % lane_count`.
   HostBooks(const protocol::Settings& settings, int lane_count)
       : slots(protocol::Timing(settings).open_slots),
+        cores(slots, settings.servers, lane_count),
         link{SlotRing<LinkPage>(slots), SlotRing<LinkPage>(slots)},
         port(slots),
         path(slots),
         window(slots),
-        windows(settings) {
-    for (int lane = 0; lane < lane_count; ++lane) lanes.emplace_back(slots, settings);
-  }
+        windows(settings) {}
 
   /// When the sites send a slot's samples. That of a slot without a plan yet may still change.
   protocol::SampleWindow samples(Slot slot) const {
@@ -107,7 +65,7 @@ struct HostBooks {
   }
 
   Slot slots;
-  std::deque<CoreBooks> lanes;
+  cores::Books cores;
   std::array<SlotRing<LinkPage>, 2> link;  ///< by direction
   SlotRing<PortPage> port;
   SlotRing<PathPage> path;
@@ -115,28 +73,6 @@ struct HostBooks {
   protocol::SampleWindows windows;
   alignas(64) std::atomic<protocol::Stretch> stretch =
       protocol::kUnknownStretch;  ///< as the dealer last said
-
-  /// Of all jobs so far: what they took, and what the table says of them.
-  alignas(64) std::atomic<Nanos> spent = 0;
-  std::atomic<Nanos> by_table = 0;
-  /// What the shards' poll loops now take of each slot beyond what is booked.
-  std::atomic<Nanos> unbooked = 0;
-  /// All of the time that heartbeats have taken so far.
-  alignas(64) std::atomic<Nanos> heartbeats = 0;
-};
-
-/// One shard's part of a sum that is kept for the host.
-class Addend {
- public:
-  explicit Addend(std::atomic<Nanos>& sum) : sum_(&sum) {}
-  void set(Nanos part) {
-    if (const Nanos more = part - std::exchange(part_, part); more != 0)
-      sum_->fetch_add(more, std::memory_order_relaxed);
-  }
-
- private:
-  std::atomic<Nanos>* sum_;
-  Nanos part_ = 0;
 };
 
 }  // namespace ranpool::server

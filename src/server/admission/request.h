@@ -26,7 +26,7 @@ struct Request {
 
   SiteSlot place;
   Work work;
-  Nanos code_block = 0;  ///< the part of `work` that cannot be spread over cores
+  Nanos serial = 0;  ///< the part of `work` that cannot be spread over cores
   std::int32_t bytes = 0;
   std::uint16_t index = 0;
   std::uint8_t waited = 0;
@@ -40,7 +40,6 @@ struct Request {
   bool owed = false;  ///< it goes on its site's guaranteed share
   Answer answer = Answer::kNone;
   Cause cause = Cause::kCores;
-  std::int32_t free = protocol::Offer::kFull;  ///< as in the Offer
 
   bool is_conforming() const { return tokens > 0; }
   void refuse(Cause why) { std::tie(answer, cause) = std::pair(Answer::kRefused, why); }
@@ -53,6 +52,7 @@ struct Posting {
   /// If this server has the site's share of the link: what its messages take of that.
   std::optional<std::int64_t> message_bytes = {};
   bool at_standby = false;  ///< it is an uplink plan that has just come to the standby
+  int waiting = 0;          ///< as in the PlanHeader
 };
 
 }  // namespace ranpool::server

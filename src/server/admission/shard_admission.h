@@ -17,6 +17,13 @@ class ShardAdmission {
   void on_job(Nanos spent, Nanos by_table, bool is_whole) {
     measured_.jobs.add(spent, by_table + kPerJob, scale_, is_whole);
   }
+  /// A block that this server granted has been decoded, or dropped.
+  void on_result(Slot slot) {
+    const protocol::Timing& timing = context_.timing;
+    const double taken = static_cast<double>(context_.now - slot_start(slot) - timing.samples_due);
+    measured_.latest_result = std::max(measured_.latest_result,
+                                       taken / static_cast<double>(timing.last_result - timing.samples_due));
+  }
   void on_waited(Nanos time) { measured_.shortest_wait = std::min(measured_.shortest_wait, time); }
   /// These return whether the message was good.
   bool on_report(NodeId child, const protocol::LinkReport& report) {
@@ -47,7 +54,7 @@ class ShardAdmission {
 
   protocol::Context& context_;
   std::unique_ptr<AdmissionPolicy> policy_;
-  Measurements measured_;
+  cores::Measurements measured_;
   double scale_ = 1;
   std::array<Dealer, 2> dealers_;
   bool has_deal_ = false;

@@ -12,8 +12,9 @@ namespace ranpool::server {
 
 /// What each site has asked for and been given, in one direction, in slots of its own rate.
 ///
-/// A site's tokens pay for what it asks, granted or not. By its grants a surge on a full pool looks much like
-/// a bystander, but it asks for many times as much.
+/// A site's tokens pay for its demand. By its grants a surge on a full pool looks much like a bystander, but
+/// it wants many times as much. Uplink that is refused comes again, and must count only once. So there the
+/// demand is what was granted and what waits in the devices.
 class TokenBuckets {
  public:
   /// An equal part of the link and of the cores, for one slot.
@@ -31,7 +32,7 @@ class TokenBuckets {
 
   /// Sets `rank`, `tokens` and `owed` in one site's requests, which it puts in order: the oldest and then the
   /// smallest first.
-  void rank(std::span<Request> requests) {
+  void rank(const Posting& posting, std::span<Request> requests) {
     if (requests.empty()) return;
     std::ranges::sort(requests, [](const Request& a, const Request& b) {
       return std::tuple(b.is_recovery, b.waited, a.bytes, a.index) <
@@ -44,25 +45,28 @@ class TokenBuckets {
     site.served *= std::max(1 - elapsed / kDepth, 0.0);
     site.owed_in -= std::min(site.owed_in, elapsed);
     double served = site.served;
+    double debt = site.debt;
+    for (const Request& request : requests) debt += posting.waiting * price(request);
     // The oldest may be too large to go for a long time.
     const Request* smallest = &*std::ranges::min_element(requests, {}, &Request::bytes);
     for (Request& request : requests) {
-      const bool is_due = &request == requests.data() ? request.waited >= kOverdue
-                                                      : &request == smallest && site.debt >= kDepth;
+      const bool is_due =
+          &request == requests.data() ? request.waited >= kOverdue : &request == smallest && debt >= kDepth;
       request.owed = request.is_recovery || (is_due && site.owed_in <= 0);
       request.tokens =
-          request.owed ? 1 : static_cast<float>(std::clamp((1 - site.debt / kDepth) / kFullEnough, 0.0, 1.0));
+          request.owed ? 1 : static_cast<float>(std::clamp((1 - debt / kDepth) / kFullEnough, 0.0, 1.0));
       const double cost = price(request);
-      // The debt is bounded, so that a surge is forgotten soon after it has ended.
-      site.debt = std::min(site.debt + cost, 2 * kDepth);
+      debt += cost;
       served += cost;
-      request.rank = static_cast<float>(request.is_conforming() && !request.owed ? site.debt : served);
+      request.rank = static_cast<float>(request.is_conforming() && !request.owed ? debt : served);
     }
+    if (posting.direction == Direction::kDownlink) site.debt = std::min(debt, kMostDebt);
   }
 
-  void on_granted(const Request& request) {
+  void on_granted(Direction direction, const Request& request) {
     Site& site = sites_[request.place.site];
     site.served += price(request);
+    if (direction == Direction::kUplink) site.debt = std::min(site.debt + price(request), kMostDebt);
     if (request.owed && !request.is_recovery)
       site.owed_in = std::min(
           site.owed_in + price(request, {rate_.bytes * kOwedLink, rate_.work * kOwedCores}), kDepth / 2);
@@ -73,6 +77,8 @@ class TokenBuckets {
   static constexpr double kRateShare = 0.75;
   /// In slots: several bursts.
   static constexpr double kDepth = 128;
+  /// So that a surge is forgotten soon after it has ended.
+  static constexpr double kMostDebt = 2 * kDepth;
   /// A site may use all of the queue while its bucket is at least this full.
   static constexpr double kFullEnough = 0.5;
   /// The part of its rate that a site is sure of, however much it asks.
@@ -81,7 +87,7 @@ class TokenBuckets {
 
   struct Site {
     double share = 1;
-    double debt = 0;     ///< for what it asked
+    double debt = 0;     ///< for its demand
     double served = 0;   ///< lately
     double owed_in = 0;  ///< until it is owed another overdue block
     Slot as_of = slot_at(kLongAgo);

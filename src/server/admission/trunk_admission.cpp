@@ -95,7 +95,7 @@ std::int64_t TrunkAdmission::guarantee(Slot slot) const {
   return static_cast<std::int64_t>(open * governor_.bytes_per_slot() / settings_.sites);
 }
 
-bool TrunkAdmission::tick(Nanos now, const Measurements& measured) {
+bool TrunkAdmission::tick(Nanos now, const cores::Measurements& measured) {
   const Slot slot = slot_at(now);
   // After a start or a stall, sites have had no time to be heard.
   if (slot - std::exchange(ticked_, slot) > timing_.open_slots) listening_since_ = slot;
@@ -156,7 +156,7 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
     queue.bytes -=
         std::llround(std::max(slots - 1, 0.0) * settings_.uplink_copies * protocol::kUplinkBytesPerSite);
   }
-  way_of(posting.direction).tokens.rank(requests);
+  way_of(posting.direction).tokens.rank(posting, requests);
   double bytes = 0;
   for (Request& request : requests) {
     // The oldest goes whatever its size, or a large one never would.
@@ -176,7 +176,7 @@ Nanos TrunkAdmission::decide(Direction direction, Nanos now, std::vector<Request
     std::erase_if(queue->requests, [&](const Request& request) {
       if (is_open(request)) return false;
       if (request.answer != Answer::kRefused) {
-        way.tokens.on_granted(request);
+        way.tokens.on_granted(direction, request);
       } else if (request.cause == Cause::kLink) {
         path_[slot_at(now)].refusals.raise(slot_at(now), 1);
       }
@@ -200,13 +200,9 @@ void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
   offered_ = 0;
 
   std::vector<Request>& requests = queue.requests;
-  Nanos coming = 0;
-  for (const Request& request : requests)
-    coming += is_open(request) && request.is_conforming() ? request.work.all() : 0;
-  // Plans that are not here yet are most likely to bring what they did for the last slot.
-  if (!link.is_gathered(queue.slot, now, plans)) coming = std::max(coming, cores_.lane(0).short_of_last());
-  const bool has_room = direction == Direction::kDownlink || coming <= cores_.room(0);
-  if (has_room && plans > 0 && queue.wants.conforming == 0) grant_together(direction, requests);
+  if (plans > 0 && queue.wants.conforming == 0 &&
+      (direction == Direction::kDownlink || has_room_for(requests)))
+    grant_together(direction, requests);
   const std::span waiting(requests.begin(), std::partition(requests.begin(), requests.end(), is_open));
   std::ranges::sort(waiting, {}, [](const Request& request) {
     return std::tuple(!request.is_conforming(), !request.owed, request.rank, request.place.site,
@@ -214,7 +210,7 @@ void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
   });
   const auto excess = std::ranges::partition_point(waiting, &Request::is_conforming);
   if (is_dealt) link.change_wants(queue.slot, std::exchange(queue.wants, {}), {});
-  serve_conforming(direction, {waiting.begin(), excess}, has_room ? 0 : coming, is_dealt);
+  serve_conforming(direction, {waiting.begin(), excess}, is_dealt);
   if (is_dealt) serve_excess(direction, {excess, waiting.end()});
 
   // No larger block is worth the dealer's credit, since it could not cross the link in time.
@@ -233,6 +229,13 @@ void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
   link.bring(queue.slot, 0, plans);
 }
 
+bool TrunkAdmission::has_room_for(std::span<const Request> requests) const {
+  Nanos work = 0;
+  for (const Request& request : requests)
+    work += is_open(request) && request.is_conforming() ? request.work.all() : 0;
+  return work <= cores_.room(0);
+}
+
 // The usual way: all that goes to one partner is paid for at once, if none of it has to queue.
 void TrunkAdmission::grant_together(Direction direction, std::span<Request> requests) {
   LinkArbiter& link = way_of(direction).link;
@@ -246,7 +249,7 @@ void TrunkAdmission::grant_together(Direction direction, std::span<Request> requ
          ++last) {
       sum.work += last->work;
       sum.bytes += last->bytes;
-      sum.code_block = std::max(sum.code_block, last->code_block);
+      sum.serial = std::max(sum.serial, last->serial);
       sum.tokens = std::min(sum.tokens, last->tokens);
       sum.largest = std::max(sum.largest, last->work.all());
     }
@@ -259,12 +262,10 @@ void TrunkAdmission::grant_together(Direction direction, std::span<Request> requ
   }
 }
 
-void TrunkAdmission::serve_conforming(Direction direction, std::span<Request> requests, Nanos later,
-                                      bool is_last_chance) {
+void TrunkAdmission::serve_conforming(Direction direction, std::span<Request> requests, bool is_last_chance) {
   for (Request& request : requests) {
-    later = std::max<Nanos>(later - request.work.all(), 0);
     if (way_of(direction).link.try_take(request)) {
-      place(direction, request, later, true);
+      place(direction, request, true);
     } else if (is_last_chance) {
       request.refuse(Cause::kLink);
     }
@@ -288,16 +289,14 @@ void TrunkAdmission::serve_excess(Direction direction, std::span<Request> reques
       request.refuse(Cause::kLink);
       continue;
     }
-    place(direction, request, 0, work > 0 || others == 0 || direction == Direction::kDownlink);
+    place(direction, request, work > 0 || others == 0 || direction == Direction::kDownlink);
     if (request.answer != Answer::kRefused) bytes -= request.bytes;
     if (request.answer == Answer::kGranted) work -= static_cast<double>(request.work.all());
   }
 }
 
-// A queue that is let fill has no room for the next burst. So a conforming block that would have to queue is
-// offered to the standby, which takes it if it has more time free, and otherwise sends it back.
-void TrunkAdmission::place(Direction direction, Request& request, Nanos later, bool may_stay) {
-  const Nanos free = cores_.room(request.place.lane) - later;
+// A block that does not fit here is offered to the standby, which gets its samples anyway.
+void TrunkAdmission::place(Direction direction, Request& request, bool may_stay) {
   const auto may_offer = [&] {
     return request.may_offer && static_cast<double>(offered_) < cores_.meter().host_rate() * kSlotTime &&
            !cores_.refuses_packets(request);
@@ -305,9 +304,6 @@ void TrunkAdmission::place(Direction direction, Request& request, Nanos later, b
   std::optional<Cause> cause = Cause::kCores;
   if (direction == Direction::kDownlink) {
     cause = cores_.try_downlink(request);
-  } else if (request.is_conforming() && request.work.all() > free && request.work.jobs > kWorthOffering &&
-             may_offer() && cores_.fits_jobs(request)) {
-    request.free = static_cast<std::int32_t>(std::clamp<Nanos>(free, -INT32_MAX, INT32_MAX));
   } else if (may_stay) {
     cause = cores_.try_uplink(request);
   }
@@ -316,7 +312,6 @@ void TrunkAdmission::place(Direction direction, Request& request, Nanos later, b
   } else if (may_offer()) {
     request.answer = Answer::kOffered;
     offered_ += request.work.jobs;
-    if (request.is_conforming()) cores_.lane(request.place.lane).add_offered(request.work.jobs);
   } else {
     request.refuse(*cause);
     way_of(direction).link.give_back(request);
@@ -330,9 +325,7 @@ bool TrunkAdmission::is_settled(Slot slot, Nanos now) const {
 
 void TrunkAdmission::take_offer(Request& request) {
   cores_.look_at(request.place.slot);
-  const std::optional<Cause> cause = cores_.room(request.place.lane) - request.work.all() / 2 > request.free
-                                         ? cores_.try_uplink(request)
-                                         : Cause::kCores;
+  const std::optional<Cause> cause = cores_.try_uplink(request);
   request.answer = Answer::kGranted;
   if (cause) request.refuse(*cause);
 }

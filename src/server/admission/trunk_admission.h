@@ -18,7 +18,7 @@ class TrunkAdmission final : public AdmissionPolicy {
 
   void post(const Posting& posting, std::span<Request> requests) override;
   Nanos decide(Direction direction, Nanos now, std::vector<Request>& answers) override;
-  bool tick(Nanos now, const Measurements& measured) override;
+  bool tick(Nanos now, const cores::Measurements& measured) override;
   double scale() const override { return cores_.meter().scale(); }
   Nanos largest_block() const override { return cores_.lane(0).largest_block(); }
   void on_queued(int lane, Slot slot, Nanos work) override { cores_.on_queued(lane, slot, work); }
@@ -35,7 +35,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   void on_offer_failed(const Request& request) override { stretcher_.on_offer_failed(request); }
   protocol::SampleWindow samples(Slot slot) const override { return books_.samples(slot); }
   double downlink_use(Slot slot) const override { return way_of(Direction::kDownlink).link.use(slot); }
-  Nanos slack() const override { return cores_.lane(0).slack().least(); }
+  Nanos slack() const override { return cores_.lane(0).slack(); }
   bool has_spare_time() const override { return has_spare_time_; }
   void add_unplanned(int lane, Nanos work) override;
   std::optional<protocol::LinkReport> take_report(Nanos now, Nanos& wake) override;
@@ -67,11 +67,12 @@ class TrunkAdmission final : public AdmissionPolicy {
   std::int64_t guarantee(Slot slot) const;
   std::int64_t standbys_part() const;
   void serve(Direction direction, Queue& queue, Nanos now);
+  bool has_room_for(std::span<const Request> requests) const;
   void grant_together(Direction direction, std::span<Request> requests);
-  void serve_conforming(Direction direction, std::span<Request> requests, Nanos later, bool is_last_chance);
+  void serve_conforming(Direction direction, std::span<Request> requests, bool is_last_chance);
   void serve_excess(Direction direction, std::span<Request> requests);
-  /// For a request that has its link bytes, with `later` conforming work still to come after it.
-  void place(Direction direction, Request& request, Nanos later, bool may_stay);
+  /// For a request that has its link bytes.
+  void place(Direction direction, Request& request, bool may_stay);
   void look_for_spare_time();
 
   const protocol::Settings& settings_;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "phy/decode_cost.h"
 #include "protocol/block_limit.h"
 #include "protocol/recovery_messages.h"
 #include "protocol/refusal_counters.h"
@@ -60,22 +61,23 @@ fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Att
 void UplinkAdmission::measure(Attempt& attempt) const {
   const protocol::Settings& settings = parts_.context.settings;
   const int block_bytes = attempt.pusch.pdu.tb_size;
-  const int code_blocks = attempt.pusch.code_blocks();
+  const phy::DecodeCost cost = phy::decode_cost(settings.phy, attempt.pusch);
   attempt.link_bytes = static_cast<std::int32_t>(protocol::uplink_bytes(settings, attempt.pusch));
   const std::int64_t samples = attempt.link_bytes / settings.uplink_copies;
   // The block itself goes to one of the two.
-  attempt.work = {phy::cost(settings.phy, attempt.pusch), uplink_packets(settings, samples, block_bytes),
-                  samples + block_bytes / 2};
-  attempt.code_blocks = code_blocks;
-  const Nanos each = attempt.work.jobs / code_blocks;
-  // Each part costs all of the block's packets, so smaller ones would win little and take very many attempts.
-  const Nanos most = std::max(policy_.largest_block() - attempt.work.packets - idle_beside(settings, each),
-                              attempt.work.packets / 2);
-  // Code blocks that all run at once take no longer than one, and those that cost nothing take no time.
-  if (each > 0 && attempt.work.jobs > most && code_blocks > settings.cores_per_server / 2) {
-    attempt.code_blocks =
-        static_cast<std::uint16_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
-    attempt.work.jobs = each * attempt.code_blocks;
+  attempt.work = {cost.total(), uplink_packets(settings, samples, block_bytes), samples + block_bytes / 2};
+  attempt.serial = cost.serial();
+  attempt.code_blocks = static_cast<std::uint16_t>(cost.code_blocks);
+  // Each part costs all of the block's packets and estimation, so smaller ones would win little and take very
+  // many attempts.
+  const Nanos fixed = attempt.work.packets + cost.estimation;
+  const Nanos idle = cost.code_block * (settings.cores_per_server - 1);
+  const Nanos most = std::max(policy_.largest_block() - fixed - idle, attempt.work.packets / 2);
+  if (cost.code_block * cost.code_blocks > most) {
+    // Code blocks that all run at once take no longer than one.
+    const Nanos part = std::max<Nanos>({most / cost.code_block, settings.cores_per_server / 2, 1});
+    attempt.code_blocks = static_cast<std::uint16_t>(std::min<Nanos>(part, cost.code_blocks));
+    attempt.work.jobs = cost.estimation + cost.code_block * attempt.code_blocks;
   }
   attempt.work.jobs += kPerJob;
 }
@@ -102,7 +104,7 @@ void UplinkAdmission::expect(UplinkSlot& slot, Work work) const {
 Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& attempt) const {
   return {.place = slot.place(),
           .work = attempt.work,
-          .code_block = attempt.work.jobs / attempt.code_blocks,
+          .serial = attempt.serial,
           .bytes = attempt.link_bytes,
           .index = slot.id_of(attempt).index,
           .waited = slots_waited(parts_.context.settings.tdd_pattern, attempt.entry.waited)};
@@ -141,8 +143,10 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
                                                                    attempt.entry.waited < UINT8_MAX &&
                                                                    attempt.work.jobs > attempt.work.packets;
   }
-  Posting posting{
-      .direction = Direction::kUplink, .place = slot.place(), .at_standby = is_new && !slot.is_owner};
+  Posting posting{.direction = Direction::kUplink,
+                  .place = slot.place(),
+                  .at_standby = is_new && !slot.is_owner,
+                  .waiting = slot.waiting};
   // An owner that is silent only to this server has brought the site's share of the link itself.
   if (is_new && (slot.is_owner || !slot.site_hears_partner)) {
     posting.message_bytes =
@@ -172,7 +176,7 @@ void UplinkAdmission::on_answer(const Request& request) {
                           static_cast<std::uint8_t>(std::ceil(request.tokens * UINT8_MAX))};
     admission.refusals_wait = true;
     parts_.peers.to(slot->partner, parts_.context.now)
-        .add(protocol::Offer{slot->id_of(*attempt), attempt->admission.tokens, request.free});
+        .add(protocol::Offer{slot->id_of(*attempt), attempt->admission.tokens});
   } else {
     refuse(*slot, *attempt, request.cause);
   }
@@ -229,7 +233,6 @@ bool UplinkAdmission::settle(const protocol::Offer& offer) {
 void UplinkAdmission::take(UplinkSlot& slot, Attempt& attempt, protocol::Offer offer) {
   Request request = request_for(slot, attempt);
   request.tokens = static_cast<float>(offer.tokens) / UINT8_MAX;
-  request.free = offer.free;
   // The standby has booked the block as its partner's.
   const Work expected = slot.admission.partners;
   const bool is_expected = !slot.is_owner && !slot.admission.told && expected.jobs >= attempt.work.jobs;
@@ -244,12 +247,10 @@ void UplinkAdmission::take(UplinkSlot& slot, Attempt& attempt, protocol::Offer o
     policy_.on_offer_failed(request);
     refuse(slot, attempt, request.cause);
   } else {
-    if (is_expected && offer.free != protocol::Offer::kFull) expect(slot, expected);
     // In case the owner's answer does not reach the site.
     attempt.admission = {State::kRefusalWaits, request.cause};
     slot.admission.refusals_wait = true;
-    parts_.peers.to(slot.partner, parts_.context.now)
-        .add(protocol::Offer{offer.attempt, offer.tokens, protocol::Offer::kFull, true});
+    parts_.peers.to(slot.partner, parts_.context.now).add(protocol::Offer{offer.attempt, offer.tokens, true});
   }
 }
 

@@ -19,9 +19,10 @@ Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes
   return kPerBlock + crossing(settings, link_bytes) + kPassesOverABlock * block_bytes / kBytesPerNano;
 }
 
-// About as much comes in from the upper layers as goes out.
 Nanos downlink_packets(const protocol::Settings& settings, std::int64_t link_bytes) {
-  return kPerBlock + crossing(settings, link_bytes) + link_bytes / kBytesPerNano;
+  return kPerBlock + crossing(settings, link_bytes);
 }
+
+Nanos receiving(std::int64_t datagram_bytes) { return kPerDatagram + datagram_bytes / kBytesPerNano; }
 
 }  // namespace ranpool::server

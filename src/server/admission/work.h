@@ -42,15 +42,11 @@ inline std::int32_t signed_on_wire(std::int64_t amount) {
 /// Fetching a job from another core's cache. Without it, slots of many small blocks would be underestimated.
 inline constexpr Nanos kPerJob = 500;
 
-/// However many cores there are, one code block runs on one. This is what the others could have done
-/// meanwhile.
-inline Nanos idle_beside(const protocol::Settings& settings, Nanos code_block) {
-  return code_block * (settings.cores_per_server - 1);
-}
-
 /// What an uplink block costs each server of its pair: its samples, its copy, its ACK and its release.
 Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes, std::int64_t block_bytes);
 /// What sending a carrier's downlink slot costs.
 Nanos downlink_packets(const protocol::Settings& settings, std::int64_t link_bytes);
+/// What each server of a pair pays for a datagram of downlink, before it can refuse it.
+Nanos receiving(std::int64_t datagram_bytes);
 
 }  // namespace ranpool::server

@@ -156,6 +156,7 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   if (found == nullptr || found->job != job.get()) return;
   Attempt& attempt = *found;
   attempt.job = nullptr;
+  if (attempt.mine) parts_.admission.on_result(slot->slot);
   if (!job->completed || attempt.passed) return;
   if (is_whole && attempt.has_unkept()) {
     hand_to_site(*slot, attempt, job->block());

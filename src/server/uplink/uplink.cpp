@@ -116,6 +116,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .partner = header.pair.other_than(context.self),
           .is_owner = is_owner,
           .site_hears_partner = is_owner ? header.hears_standby : header.hears_owner,
+          .waiting = header.waiting,
           .attempts = {context.arena, header.total},
           .missing_entries = header.total};
   parts_.peers.work_with(slot.partner);

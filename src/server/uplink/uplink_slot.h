@@ -13,6 +13,7 @@ struct Attempt {
   protocol::Origin origin;
   fronthaul::SampleRuns samples;
   Work work;
+  Nanos serial = 0;  ///< as in its Request
   std::int32_t link_bytes = 0;
   /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
   std::uint16_t code_blocks = 0;
@@ -43,6 +44,7 @@ struct UplinkSlot {
   NodeId partner;
   bool is_owner = false;
   bool site_hears_partner = true;
+  std::uint16_t waiting = 0;  ///< as in its PlanHeader
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
   SlotAdmission admission;

@@ -34,6 +34,43 @@ void expect_valid_plans(const FakeSite& site) {
   }
 }
 
+TEST(Harq, PlansKeepWithinAShortCreditAndEachBlockThatItHeldBackCountsAsRefusedOnce) {
+  FakeSite site(busy({"carrier.antennas=2"}));
+  constexpr fapi::Credit kCredit{.pdus = 6, .antenna_prbs = 200, .is_short = true};
+  Cell& cell = site.cell.value();
+  cell.on_credit(kCredit);
+  site.verdict = [](const ru::PlannedBlock& block) {
+    return block.seq % 4 + block.pusch.transmission == 0 ? End::kFailed : End::kAcked;
+  };
+  site.run(400);
+  expect_valid_plans(site);
+  std::map<Slot, fapi::Credit> used;
+  std::map<CarrierId, int> by_carrier;
+  for (const ru::PlannedBlock& block : site.planned) {
+    ASSERT_LE(++used[block.pusch.slot].pdus, kCredit.pdus);
+    ASSERT_LE(used[block.pusch.slot].antenna_prbs += block.antenna_prbs(), kCredit.antenna_prbs);
+    by_carrier[block.pusch.carrier] += block.antenna_prbs();
+  }
+  for (CarrierId carrier = 0; carrier < 4; ++carrier)
+    EXPECT_GT(by_carrier[carrier], 400 * kCredit.antenna_prbs / 8);
+  EXPECT_GT(cell.buffer_status(), 50 * 273 * 2);
+  const auto held_back = std::ranges::count(site.history.attempts, true, &history::Attempt::held_back);
+  const auto blocks = std::ranges::count(site.history.attempts, true, &history::Attempt::first_offer);
+  EXPECT_GT(held_back, blocks * 9 / 10);
+  EXPECT_LE(held_back, blocks);
+  EXPECT_EQ(site.counters.get(node::Counter::refused), held_back);
+}
+
+TEST(Harq, BlocksThatAreWiderThanTheCreditStillGoInTurn) {
+  FakeSite site(busy({"duration_s=0.01"}));
+  site.verdict = [](const ru::PlannedBlock& /*block*/) { return End::kRefused; };
+  site.run(30);
+  site.cell.value().on_credit({.pdus = 1, .antenna_prbs = 4, .is_short = true});
+  site.verdict = [](const ru::PlannedBlock& /*block*/) { return End::kAcked; };
+  site.run(2000);
+  EXPECT_TRUE(site.drained());
+}
+
 TEST(Harq, AUserLeavesBeforeItsCountRunsIntoTheNextGeneration) {
   FakeSite site(busy({"carriers_per_site=1", "carrier.users=1"}));
   SurvivingLayout layout(site.memory.bytes());

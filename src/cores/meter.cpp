@@ -1,30 +1,38 @@
-#include "server/admission/core_meter.h"
+#include "cores/meter.h"
 
-namespace ranpool::server {
+namespace ranpool::cores {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
-// A plan that waits longer than this shows that its shard is behind.
-constexpr Nanos kUsualWait = micros(90);
+// The share of the cores that is handed out. The rest makes errors of estimate die away.
+constexpr double kHostUse = 0.94;
+// The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
+constexpr double kShardUse = 0.77;
 // A host that is swamped by packets must still admit something, or its sites would never be served.
 constexpr double kLeastUse = 0.125;
+// A plan that waits longer than this shows that its shard is behind.
+constexpr Nanos kUsualWait = micros(90);
 // Heartbeats and polling grow by up to this many cores, and this many times, when a quiet host gets work.
 constexpr double kWakingCores = 0.4;
 constexpr double kWakingGrowth = 4;
 // After a crash, repair and new partners can double what is unbooked, by up to this many cores.
 constexpr double kCrashCores = 0.2;
-
-double real(Nanos time) { return static_cast<double>(time); }
+// A result beyond this share of its window shows a host that stalls, or estimates that are wrong.
+constexpr double kCloseCall = 0.85;
+// Each slot with one takes the caution this part of the way to its most. It fades over this many slots.
+constexpr double kCautionStep = 0.2;
+constexpr double kMostCaution = 0.3;
+constexpr double kCautionSlots = 256;
 
 }  // namespace
 
-void CoreMeter::Unbooked::measure(double elapsed, Nanos spent_so_far, double booked_cores) {
+void Meter::Unbooked::measure(double elapsed, Nanos spent_so_far, double booked_cores) {
   const double more = real(spent_so_far - std::exchange(spent, spent_so_far));
   cores += (std::clamp(more / elapsed, 0.0, 1.0) - std::min(booked_cores, 2.0) - cores) / kLoadSlots;
 }
 
-void CoreMeter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos all) {
+void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos all) {
   const auto news = [](std::atomic<Nanos>& sum, double own, Nanos& seen) {
     const Nanos total = sum.fetch_add(static_cast<Nanos>(own), kRelaxed) + static_cast<Nanos>(own);
     return real(total - std::exchange(seen, total));
@@ -32,6 +40,9 @@ void CoreMeter::tick(Nanos now, const Measurements& measured, Nanos packets, Nan
   scale_.add({news(books_.spent, measured.jobs.spent, spent_seen_),
               news(books_.by_table, measured.jobs.by_table, by_table_seen_)});
   scale_.tick();
+  caution_ -= caution_ / kCautionSlots;
+  if (news(books_.close_calls, measured.latest_result > kCloseCall ? 1 : 0, close_calls_seen_) > 0)
+    caution_ += (kMostCaution - caution_) * kCautionStep;
 
   // A poll loop that is behind is wanted for longer than it runs. A stall shows in one slot only.
   const Nanos wait = measured.shortest_wait == kNever ? 0 : measured.shortest_wait;
@@ -43,16 +54,16 @@ void CoreMeter::tick(Nanos now, const Measurements& measured, Nanos packets, Nan
   unbooked_.set(static_cast<Nanos>(shard_.cores * kSlotTime));
 
   const auto rate_of = [&](double cores, double unbooked) {
-    return std::max(cores - unbooked, cores * kLeastUse) / scale();
+    return std::max(cores - unbooked, cores * kLeastUse) / scale() * (1 - caution_);
   };
   shard_rate_ = rate_of(kShardUse, shard_.cores);
   double unbooked = real(books_.unbooked.load(kRelaxed)) / kSlotTime + heartbeats_.cores;
   busy_cores_ += (scale() * real(all) / kSlotTime - busy_cores_) / kLoadSlots;
   // A quiet host has yet to show what its polling costs when it has work.
   unbooked += std::max(std::min(kWakingCores, kWakingGrowth * unbooked) - busy_cores_, 0.0);
-  host_rate_ = rate_of(kCoreUse * cores_, unbooked);
+  host_rate_ = rate_of(kHostUse * cores_, unbooked);
   crash_rate_ =
-      std::max(rate_of(kCoreUse * cores_, unbooked + std::clamp(unbooked, 0.0, kCrashCores)), host_rate_ / 2);
+      std::max(rate_of(kHostUse * cores_, unbooked + std::clamp(unbooked, 0.0, kCrashCores)), host_rate_ / 2);
 }
 
-}  // namespace ranpool::server
+}  // namespace ranpool::cores

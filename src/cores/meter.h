@@ -1,27 +1,25 @@
 #pragma once
 
-#include "server/admission/books.h"
-#include "server/admission/cost_scale.h"
+#include "cores/books.h"
+#include "cores/cost_scale.h"
 
-namespace ranpool::server {
+namespace ranpool::cores {
 
 /// What one shard has measured since its last tick.
 struct Measurements {
   JobTimes jobs;
   Nanos overhead = 0;            ///< all of its core time so far that was not jobs, by a monotonic clock
   Nanos shortest_wait = kNever;  ///< of a plan, in its queue
+  double latest_result = 0;      ///< of a block that it granted, as a share of the window
 };
 
 /// Learns how much of the cost tables' work the host's cores, and one shard's core, do in a nanosecond.
-class CoreMeter {
+class Meter {
  public:
-  CoreMeter(const protocol::Settings& settings, HostBooks& books)
-      : books_(books),
-        cores_(settings.cores_per_server),
-        scale_(1 / settings.time_scale),
-        unbooked_(books.unbooked) {}
+  Meter(Books& books, int cores, double usual_scale)
+      : books_(books), cores_(cores), scale_(usual_scale), unbooked_(books.unbooked) {}
 
-  /// Once a slot, with what was booked for the last: for the shard's packets, and for all the cores.
+  /// Once a slot, with the shard's packets that were booked for the last, and the work of all the cores.
   void tick(Nanos now, const Measurements& measured, Nanos packets, Nanos all);
 
   double scale() const { return scale_.value(); }
@@ -40,12 +38,15 @@ class CoreMeter {
     void measure(double elapsed, Nanos spent_so_far, double booked_cores);
   };
 
-  HostBooks& books_;
+  Books& books_;
   int cores_;
   CostScale scale_;
   Nanos spent_seen_ = 0;
   Nanos by_table_seen_ = 0;
-  Unbooked shard_;
+  Nanos close_calls_seen_ = 0;
+  double caution_ =
+      0;  ///< the share of the rates that is held back, since results have lately come close to late
+  Unbooked shard_{0.15};  ///< the first slots are granted before it is measured
   Unbooked heartbeats_;
   Addend unbooked_;
   Nanos ticked_ = kLongAgo;
@@ -57,4 +58,4 @@ class CoreMeter {
   double shard_rate_ = 1;
 };
 
-}  // namespace ranpool::server
+}  // namespace ranpool::cores

@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 
-namespace ranpool::server {
+namespace ranpool {
 
 /// A sum for one slot, which any cores change at once. It carries its slot's number, so the first to write
 /// for a later slot starts it afresh, and nobody has to clear it or to wait for a core that has stalled.
@@ -62,4 +62,4 @@ class SlotCounter {
   std::atomic<std::int64_t> word_ = 0;
 };
 
-}  // namespace ranpool::server
+}  // namespace ranpool

@@ -4,9 +4,9 @@
 #include <array>
 #include <utility>
 
-#include "server/admission/admission_constants.h"
+#include "base/time.h"
 
-namespace ranpool::server {
+namespace ranpool::cores {
 
 /// Jobs that have ended: what they took, and what the table says of them.
 struct JobTimes {
@@ -49,11 +49,12 @@ class CostScale {
     const JobTimes slot = std::exchange(slot_, {});
     std::shift_right(last_slots_.begin(), last_slots_.end(), 1);
     last_slots_.front() = (slot.spent + mean() * kPrior) / (slot.by_table + kPrior);
-    recent_.spent += (usual_ * kPrior - recent_.spent) / kMachineSlots;
-    recent_.by_table += (kPrior - recent_.by_table) / kMachineSlots;
+    recent_.spent += (usual_ * kPrior - recent_.spent) / kSlotsRemembered;
+    recent_.by_table += (kPrior - recent_.by_table) / kSlotsRemembered;
   }
 
  private:
+  static constexpr double kSlotsRemembered = 128;
   static constexpr double kSlowest = 16;
   static constexpr double kPrior = kSlotTime / 8.0;
   /// Several slots in a row may be this much slower than the mean by chance.
@@ -67,4 +68,4 @@ class CostScale {
   std::array<double, 3> last_slots_{};
 };
 
-}  // namespace ranpool::server
+}  // namespace ranpool::cores

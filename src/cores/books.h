@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "base/slot_counter.h"
+#include "base/slot_ring.h"
+
+/// All that a host's shards share about its cores. It is only counters, so no shard waits for another: each
+/// decides for its own sites, and learns for itself from the same sums.
+namespace ranpool::cores {
+
+/// The memory of what follows the load.
+inline constexpr double kLoadSlots = 8;
+
+constexpr double real(Nanos time) { return static_cast<double>(time); }
+
+/// The work that some cores have been promised, in the cost tables' nanoseconds.
+struct Accounts {
+  struct alignas(64) Page {
+    SlotCounter uplink;
+    SlotCounter packets;  ///< the part of it that comes before any job
+    SlotCounter redo;     ///< the largest of its blocks'
+    SlotCounter theirs;   ///< the most of any Exchange
+    SlotCounter ours;     ///< the same
+    SlotCounter downlink;
+    SlotCounter wanted;    ///< of the downlink, by sites with tokens
+    SlotCounter surging;   ///< the same by those without
+    SlotCounter received;  ///< what taking the downlink in has cost, whether or not it was granted
+  };
+  /// What a crash would move between this host's failure domain and another.
+  struct Exchange {
+    SlotCounter theirs;
+    SlotCounter ours;
+  };
+
+  Accounts(Slot slots, int servers) : pages(slots) {
+    for (int server = 0; server < servers; ++server) exchanges.emplace_back(slots);
+  }
+
+  SlotRing<Page> pages;
+  std::deque<SlotRing<Exchange>> exchanges;    ///< `ours` by server, and `theirs` by failure domain
+  alignas(64) std::atomic<Nanos> backlog = 0;  ///< what slots that are over have really left undone
+};
+
+struct Books {
+  Books(Slot slots, int servers, int lane_count) {
+    for (int lane = 0; lane < lane_count; ++lane) lanes.emplace_back(slots, servers);
+  }
+
+  std::deque<Accounts> lanes;  ///< core c runs only the jobs of lane `c % lanes.size()`
+  /// Of all jobs so far: what they took, and what the table says of them.
+  alignas(64) std::atomic<Nanos> spent = 0;
+  std::atomic<Nanos> by_table = 0;
+  /// How often a shard has had a result near the end of its window.
+  std::atomic<Nanos> close_calls = 0;
+  /// What the shards' poll loops now take of each slot beyond what is booked.
+  std::atomic<Nanos> unbooked = 0;
+  /// All of the time that heartbeats have taken so far.
+  alignas(64) std::atomic<Nanos> heartbeats = 0;
+};
+
+/// One shard's part of a sum that is kept for the host.
+class Addend {
+ public:
+  explicit Addend(std::atomic<Nanos>& sum) : sum_(&sum) {}
+  void set(Nanos part) {
+    if (const Nanos more = part - std::exchange(part_, part); more != 0)
+      sum_->fetch_add(more, std::memory_order_relaxed);
+  }
+
+ private:
+  std::atomic<Nanos>* sum_;
+  Nanos part_ = 0;
+};
+
+}  // namespace ranpool::cores

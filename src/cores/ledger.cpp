@@ -1,0 +1,238 @@
+#include "cores/ledger.h"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+namespace ranpool::cores {
+namespace {
+
+// The most of the cores that the uplink leaves for a downlink with tokens, and for one that surges.
+constexpr double kMostDownlink = 0.8;
+constexpr double kSurgingDownlink = 0.3;
+// The share of the time for noticing a crash that a downlink with tokens may take.
+constexpr double kLent = 0.5;
+// The share of the window that one block may take.
+constexpr double kLargestBlock = 0.55;
+
+/// How much of the slot `later` slots on lies within `time`.
+double part_within(Slot later, Nanos time) {
+  return std::min(real(time - later * kSlotTime) / kSlotTime, 1.0);
+}
+
+}  // namespace
+
+Ledger::Ledger(Accounts& accounts, const Rhythm& rhythm) : accounts_(accounts), backlog_(accounts.backlog) {
+  for (std::size_t slot = 0; slot < rhythm.size(); ++slot) {
+    Slot slots = 0;
+    for (double come = 0; slots == 0 || come < rhythm[slot];)
+      come += rhythm[(slot + ++slots) % rhythm.size()];
+    phases_.push_back({rhythm[slot], slots * kSlotTime});
+  }
+}
+
+void Ledger::advance(Slot present, Both rate, Window window, Nanos backlog) {
+  const Accounts::Page& last = page(present_);
+  Phase& its = phases_[phase_of(present_)];
+  // Demand and not grants, or an uplink that had once squeezed the downlink out would keep it out.
+  const double wanted = real(last.wanted.get(present_));
+  const double all = rate.usual * kSlotTime;
+  const double downlink =
+      std::max(std::min(wanted, kMostDownlink * all),
+               std::min(wanted + real(last.surging.get(present_)), kSurgingDownlink * all));
+  const double weight = std::min(real(std::ssize(phases_)) / kLoadSlots, 0.5);
+  its.downlink = std::lerp(its.downlink, downlink, weight);
+  its.packets = std::lerp(its.packets, real(last.packets.get(present_)), weight);
+  // Nothing can refuse this, so a rise is believed at once.
+  const double received = real(last.received.get(present_));
+  its.received = std::max(received, std::lerp(its.received, received, weight));
+  std::tie(present_, rate_, window_) = std::tuple(present, rate, window);
+  backlog_.set(backlog);
+  if (phase(present).uplink > 0 || largest_block_ == 0)
+    largest_block_ = static_cast<Nanos>(kLargestBlock * supply(present, window.usual).usual);
+}
+
+Nanos Ledger::arrived(Slot present) const {
+  const Slot last = present - 1;
+  return page(present).uplink.get(present) + page(last).downlink.get(last) + page(last).received.get(last);
+}
+
+// After a crash, downlink that is not granted yet gives way.
+Ledger::Both Ledger::supply(Slot slot, Nanos time) const {
+  Both left{rate_.usual * real(time), rate_.crash * real(time)};
+  for (Slot at = slot; (at - slot) * kSlotTime < time; ++at) {
+    const double part = part_within(at - slot, time);
+    const Phase& usually = phase(at);
+    double received = usually.received;
+    double downlink = usually.downlink;
+    if (at <= present_ + 1) {
+      received = std::max(received, real(page(at).received.get(at)));
+      downlink = std::max(downlink, real(page(at).downlink.get(at)));
+    }
+    left.usual -= part * (received + downlink);
+    left.crash -= part * (received + (at == present_ || is_taking_over_ ? downlink : 0));
+  }
+  return left;
+}
+
+// Later slots' packets come before this slot's jobs. Those of a slot like it are taken to be like its own.
+Ledger::Both Ledger::limit(Slot slot, Both left, Nanos packets) const {
+  const Phase& own = phase(slot);
+  const auto ahead = [&](Nanos time) {
+    double work = 0;
+    for (Slot later = 1; later * kSlotTime < time; ++later) {
+      const Phase& next = phase(slot + later);
+      work += part_within(later, time) * (next.uplink == own.uplink ? real(packets) : next.packets);
+    }
+    return work;
+  };
+  const Nanos usual = std::min(window_.usual, own.until_next + window_.queue);
+  const Nanos whole = usual + window_.whole - window_.usual;
+  return {supply(slot, usual).usual - ahead(usual) - left.usual,
+          supply(slot, whole).crash - ahead(whole) - left.crash};
+}
+
+// A partner cannot refuse what is left to it, and half of its time is for its own sites. So twice that must
+// pass the test too.
+Ledger::Both Ledger::demand(Slot slot, Nanos uplink, Nanos ours) const {
+  return {real(uplink), real(std::max(uplink + page(slot).theirs.get(slot),
+                                      2 * std::max(ours, page(slot).ours.get(slot))))};
+}
+
+// The crash is now. A later one would add nothing more to this slot, and later slots are tested in their
+// turn.
+Ledger::Both Ledger::left_by(Slot slot) const {
+  const double backlog = real(accounts_.backlog.load(std::memory_order_relaxed));
+  Both left{backlog, backlog};
+  for (Slot at = present_; at < std::min(slot, present_ + accounts_.pages.size()); ++at) {
+    const Both more = demand(at, page(at).uplink.get(at));
+    const Both done = supply(at, kSlotTime);
+    const double least = -std::max(done.usual, 0.0) * real(window_.early) / kSlotTime;
+    left = {std::max(left.usual + more.usual - done.usual, least),
+            std::max(left.crash + more.crash - done.crash, least)};
+  }
+  return left;
+}
+
+void Ledger::look_at(Slot slot) {
+  slot_ = std::max(slot, present_);
+  const Both left = left_by(slot_);
+  left_ = left;
+  limit_ = limit(slot_, left, 0);
+  const Both less = limit(slot_, left, kSlotTime);
+  per_packet_ = {(limit_.usual - less.usual) / kSlotTime, (limit_.crash - less.crash) / kSlotTime};
+  const Nanos time = std::min(phase(slot_).until_next, window_.whole + window_.early);
+  free_ = supply(slot_, time).usual - std::max(left.usual, 0.0);
+}
+
+bool Ledger::has_granted() const {
+  for (Slot slot = present_; slot <= std::min(slot_, present_ + accounts_.pages.size()); ++slot) {
+    if (page(slot).redo.get(slot) > 0) return true;
+  }
+  return false;
+}
+
+Nanos Ledger::most_before(const Block& block) const {
+  const Accounts::Page& in = page(slot_);
+  // The first block after idle time needs no margin of its own, or a wide one would never go on a slow host.
+  Nanos ours = block.partner.server < 0 ? 0 : left_to(block.partner);
+  if (block.partner.server >= 0 && (ours > 0 || left_.crash > 0)) ours += block.work - block.packets;
+  const Both with = demand(slot_, in.uplink.get(slot_) + block.work, ours);
+  const double packets = real(in.packets.get(slot_));
+  const double usual = limit_.usual - per_packet_.usual * packets;
+  const double crash =
+      limit_.crash - per_packet_.crash * packets - (with.crash - with.usual) - real(block.tail);
+  // If this host dies just before it ends a block, the partner does all of that block again.
+  const Nanos others = in.redo.get(slot_);
+  const double redo = others > 0 || has_queue() ? real(std::max(others, block.redo)) : 0;
+  // A site may delay the next uplink slot only as far as it has tokens, so a surge leaves room for a burst.
+  const double kept = (1 - block.tokens) * std::max(usual - free_, 0.0);
+  return static_cast<Nanos>(
+      std::min(std::min(usual - redo, crash) - real(block.work), std::min(usual, crash) - kept - 1));
+}
+
+void Ledger::note(const Block& block) {
+  Accounts::Page& in = page(slot_);
+  in.packets.add(slot_, block.packets);
+  in.redo.raise(slot_, block.redo);
+  if (block.partner.server < 0) return;
+  accounts_.exchanges[block.partner.server][slot_].ours.add(slot_, block.work - block.packets);
+  in.ours.raise(slot_, left_to(block.partner));
+}
+
+bool Ledger::try_add(const Block& block) {
+  if (!page(slot_).uplink.try_add(slot_, block.work, -SlotCounter::kMost, most_before(block))) return false;
+  note(block);
+  return true;
+}
+
+void Ledger::add(const Block& block) {
+  page(slot_).uplink.add(slot_, block.work);
+  note(block);
+}
+
+void Ledger::expect(Slot slot, const Block& block, Nanos jobs) {
+  Accounts::Page& in = page(slot);
+  in.uplink.add(slot, block.work);
+  in.packets.add(slot, block.packets);
+  if (block.partner.server < 0 || jobs == 0) return;
+  SlotCounter& theirs = accounts_.exchanges[block.partner.domain][slot].theirs;
+  theirs.add(slot, jobs);
+  if (jobs > 0) return in.theirs.raise(slot, theirs.get(slot));
+  // Again after it is lowered, for any that another shard raised meanwhile.
+  const auto largest = [&] {
+    Nanos most = 0;
+    for (const auto& with : accounts_.exchanges) most = std::max(most, with[slot].theirs.get(slot));
+    return most;
+  };
+  in.theirs.set(slot, largest());
+  in.theirs.raise(slot, largest());
+}
+
+// More work takes the idle time between slots first. So here that time counts as work done ahead.
+Ledger::Both Ledger::slack_from(Slot slot) const {
+  Both left = left_by(slot);
+  Both slack{real(kNever), real(kNever)};
+  for (Slot at = slot; at <= std::clamp(slot_, slot, slot + accounts_.pages.size()); ++at) {
+    const Both more = demand(at, page(at).uplink.get(at));
+    if (more.crash > 0 || at == slot) {
+      const Both most = limit(at, left, page(at).packets.get(at));
+      slack = {std::min(slack.usual, most.usual - more.usual),
+               std::min(slack.crash, most.crash - more.crash)};
+    }
+    const Both done = supply(at, kSlotTime);
+    left = {left.usual + more.usual - done.usual, left.crash + more.crash - done.crash};
+  }
+  return slack;
+}
+
+Nanos Ledger::slack() const {
+  const Both slack = slack_from(present_);
+  return static_cast<Nanos>(std::min(slack.usual + lent(), slack.crash));
+}
+
+double Ledger::lent() const { return kLent * rate_.usual * real(window_.whole - window_.usual); }
+
+// The uplink has left the downlink its usual time. Beyond that, a surge has only what nobody wants.
+Nanos Ledger::downlink_room(Slot slot, double tokens) const {
+  slot = std::max(slot, present_);
+  const double booked = real(page(slot).downlink.get(slot));
+  const double usual = phase(slot).downlink;
+  const double uplink = std::max(left_by(slot).usual + real(page(slot).uplink.get(slot)), 0.0);
+  const double free = std::max(supply(slot, kSlotTime).usual - uplink, 0.0);
+  Both slack = slack_from(slot);
+  // Partners' grants can overdraw the margin for good, and blank slots would not win it back.
+  if (!is_taking_over_)
+    slack.crash = std::max(slack.crash, tokens * (usual + lent() / 2) - std::max(booked, usual));
+  const double most = std::min(slack.usual + tokens * lent(), slack.crash);
+  return static_cast<Nanos>(std::max(usual - booked, 0.0) + std::lerp(std::min(most, free), most, tokens));
+}
+
+void Ledger::add_downlink(Slot slot, Nanos work, double tokens, bool granted) {
+  slot = std::max(slot, present_);
+  Accounts::Page& in = page(slot);
+  if (granted) in.downlink.add(slot, work);
+  (tokens > 0 ? in.wanted : in.surging).add(slot, work);
+}
+
+}  // namespace ranpool::cores

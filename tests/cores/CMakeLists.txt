@@ -1,0 +1,1 @@
+ranpool_test(cores ranpool::cores)

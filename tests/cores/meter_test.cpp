@@ -1,0 +1,72 @@
+#include "cores/meter.h"
+
+#include <gtest/gtest.h>
+
+namespace ranpool::cores {
+namespace {
+
+constexpr Nanos kSmall = micros(10);
+
+TEST(Meter, HoldsBackSomeOfTheCoresForAWhileAfterResultsThatWereNearlyLate) {
+  Books books(16, 2, 1);
+  Meter meter(books, 4, 1);
+  Slot slot = 0;
+  const auto rate_after = [&](int slots, double latest_result) {
+    while (slots-- > 0) meter.tick(slot_start(++slot), {.latest_result = latest_result}, 0, 0);
+    return meter.host_rate();
+  };
+  const double calm = rate_after(100, 0.7);
+  EXPECT_NEAR(rate_after(100, 0.95) / calm, 0.7, 0.01);
+  EXPECT_NEAR(rate_after(5000, 0.7) / calm, 1, 0.01);
+}
+
+/// Plays slots of 20 jobs that the table gives 10 us each.
+void run_jobs(CostScale& scale, int slots, Nanos spent, bool is_whole = true) {
+  for (int slot = 0; slot < slots; ++slot) {
+    JobTimes times;
+    for (int job = 0; job < 20; ++job) times.add(spent, kSmall, scale.value(), is_whole);
+    scale.add(times);
+    scale.tick();
+  }
+}
+
+TEST(CostScale, FollowsASlowerAndAFasterMachine) {
+  CostScale scale;
+  run_jobs(scale, 1000, 3 * kSmall);
+  EXPECT_NEAR(scale.value(), 3, 0.05);
+  run_jobs(scale, 2000, kSmall / 20);
+  EXPECT_NEAR(scale.value(), 0.05, 0.005);
+}
+
+TEST(CostScale, FollowsAHostThatSlowsDownWithinThreeSlots) {
+  CostScale scale;
+  run_jobs(scale, 1000, kSmall);
+  run_jobs(scale, 3, 2 * kSmall);
+  EXPECT_GT(scale.value(), 1.4);
+}
+
+TEST(CostScale, AStepOfTheClockEitherWayBarelyMovesIt) {
+  for (const Nanos step : {-millis(1000), millis(1000), -kNever, kNever}) {
+    CostScale scale;
+    run_jobs(scale, 500, kSmall);
+    run_jobs(scale, 1, step);
+    EXPECT_NEAR(scale.value(), 1, 0.03) << step;
+  }
+}
+
+TEST(CostScale, JobsThatSkipCodeBlocksDoNotPassForAFasterMachine) {
+  CostScale scale;
+  run_jobs(scale, 1000, kSmall / 10, false);
+  EXPECT_NEAR(scale.value(), 1, 0.01);
+}
+
+TEST(CostScale, IsBoundedAndReturnsToTheTableWhenNothingIsAdmitted) {
+  CostScale scale;
+  run_jobs(scale, 2000, millis(1000));
+  EXPECT_LE(scale.value(), 16);
+  for (int slot = 0; slot < 2000; ++slot) scale.tick();
+  EXPECT_NEAR(scale.value(), 1, 0.01);
+}
+
+}  // namespace
+}  // namespace ranpool::cores

@@ -1,0 +1,29 @@
+#include "ru/plan_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace ranpool::ru {
+namespace {
+
+TEST(PlanLimit, TheCreditFallsToALittleOverTheGrantsAndComesBackWhenRefusalsEnd) {
+  protocol::Settings settings{.sites = 4, .servers = 2, .phy = {}};
+  settings.each_carrier.assign(settings.carriers(), settings.carrier(0));
+  settings.each_carrier[0].antennas = 4;
+  constexpr int kAll = 273 * (4 + 3);
+  PlanLimit limit(settings, 0);
+  EXPECT_EQ(limit.credit().antenna_prbs, kAll);
+  EXPECT_FALSE(limit.credit().is_short);
+
+  for (int slot = 0; slot < 40; ++slot) limit.on_answer({8, 400}, {8, 400});
+  EXPECT_TRUE(limit.credit().is_short);
+  EXPECT_NEAR(limit.credit().antenna_prbs, 400 + 4 * 32, 4);
+  EXPECT_GT(limit.credit().pdus, 8);
+  EXPECT_LE(limit.credit().pdus, 16);
+
+  for (int slot = 0; slot < 16; ++slot) limit.on_answer({8, 400}, {});
+  EXPECT_EQ(limit.credit().antenna_prbs, kAll);
+  EXPECT_FALSE(limit.credit().is_short);
+}
+
+}  // namespace
+}  // namespace ranpool::ru
