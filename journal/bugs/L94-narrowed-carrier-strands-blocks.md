@@ -8,10 +8,10 @@
 
 **Cause.** A server checked a record's size and allocation against today's width, and took its number of antennas and the decoder's iterations from today's settings too.
 
-**Fix.** A record is checked against the widest carrier that there can be, and each attempt says how many streams it has. Once every combination has failed, all are tried again with the most iterations that a configuration can have.
+**Fix.** A record is checked against the widest carrier that there can be, and each attempt says how many streams it has. Once every combination has failed, all are tried again with the most iterations that a configuration can have. Those tries also go to the decoder that the samples were made for, since the tunable one's begin with a 32-bit check that no signal passes. So every core has both decoders.
 
 **Test.** `server.Changes/ThirdCopy.IsDecodedWhateverTheConfigurationHasBecome`, on the real receiver.
 
 **Cost.** A record that cannot be decoded takes twice the tries, and the later ones are longer.
 
-**What is left.** Samples of the tunable decoder carry no signal, so a change of `decoder.kind` still strands them. A change of the number of users a site renames every place, so spools are then left unread, which pages.
+**What is left.** A change of the number of users a site renames every place, so spools are then left unread, which pages.

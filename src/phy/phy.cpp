@@ -1,6 +1,7 @@
 #include "phy/phy.h"
 
 #include "phy/carrying_phy.h"
+#include "phy/either_phy.h"
 #include "phy/ldpc_phy.h"
 #include "phy/link_curve.h"
 #include "phy/progress.h"
@@ -16,7 +17,7 @@ std::size_t scratch_bytes(const Config& config, const Pusch& pusch) {
 
 std::unique_ptr<Phy> make_phy(const Config& config) {
   waterfall(make_pusch({}, 0, 0, {.rb_size = 1}));  // builds the tables now, and not on the slot path
-  return config.samples_carry_payload() ? make_carrying_phy(config) : make_ldpc_phy(config);
+  return config.modelled ? make_carrying_phy(config) : make_either_phy(config);
 }
 
 }  // namespace ranpool::phy

@@ -227,6 +227,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Change{"combined_now", {.antennas = 2}, {.antennas = 2, .combine_at_radio = true}},
                     Change{"crc_only_then", {}, {}, 106, 35, BlockCheck::kCrc},
                     Change{"crc_only_now", {}, {}, 106, 35, BlockCheck::kPool, BlockCheck::kCrc},
+                    Change{"tunable_then", {.kind = phy::Config::Kind::kTunable}, {}},
+                    Change{"tunable_now", {}, {.kind = phy::Config::Kind::kTunable}},
                     Change{"fewer_iterations", {}, {.max_iterations = 1}, 106, 10.5}));
 
 }  // namespace

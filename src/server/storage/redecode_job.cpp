@@ -1,5 +1,6 @@
 #include "server/storage/redecode_job.h"
 
+#include "phy/either_phy.h"
 #include "protocol/pusch_wire.h"
 
 namespace ranpool::server {
@@ -35,7 +36,7 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
   progress = context.arena.buffer(phy::progress_bytes(first) + protocol::kBlockCheckBytes);
   std::size_t most_scratch = 0;
   for (const phy::Reception& attempt : attempts)
-    most_scratch = std::max(most_scratch, phy::scratch_bytes(settings.phy, attempt.pusch));
+    most_scratch = std::max(most_scratch, phy::patient_scratch_bytes(settings.phy, attempt.pusch));
   scratch = context.arena.buffer(phy::kMaxTransmissions * most_scratch);
   if (!progress || !scratch) return false;
   decoding.progress = progress.data();
