@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "phy/compressed_grid.h"
 #include "phy/decode_cost.h"
 #include "rig/air/link_model.h"
 #include "support/any_shape_link.h"
@@ -164,6 +165,45 @@ TEST_P(AnyDescriptor, ReceptionsWithDifferentStreamsCombine) {
   wide.send(pdu, wide_db);
   wide.decoding().receptions[0] = narrow.decoding().receptions[0];
   EXPECT_TRUE(wide.delivers());
+}
+
+TEST(Layers, PilotsThatCancelAreNotTakenForBlanked) {
+  PhyLink link({.phy = {.antennas = 4}});
+  link.layers = 2;
+  nr::PuschReceiver receiver({});
+  nr::AlignedVector<std::uint8_t> memory(nr::Equaliser::bytes(kMaxPrbs, 4, 2));
+  int weighted = 0;
+  for (int block = 0; block < 20; ++block) {
+    ASSERT_TRUE(link.first_try_delivers(kMaxPrbs, kMaxMcs, 30));
+    const CompressedGrid grid(link.decoding().receptions[0]);
+    weighted += receiver.estimate(link.pusch().pdu, grid, memory.data()).track.is_weighted ? 1 : 0;
+  }
+  EXPECT_LE(weighted, 5);
+}
+
+TEST(Device, SendsWhatTheReferenceTransmitterDoes) {
+  Random random(1);
+  for (const Shape& shape : shapes()) {
+    const PuschPdu pdu = pusch_of(9, nr::kMcsTable[14], shape.change);
+    const std::vector<std::uint8_t> block = random_bytes(pdu.tb_size, random);
+    const Pusch pusch = make_pusch({0, pdu.subcarrier_spacing, 4}, 5, 0, pdu, 0);
+    const auto heard = rig::Uplink::of_this_thread().arrive_clean({}, pusch, {block, 0}, 2000);
+    // On a flat channel, the first antenna hears all layers alike.
+    const reference::Grid layers = reference::pusch(pusch.pdu, block, random);
+    reference::Grid sum(nr::grid_elements(pdu.rb_size));
+    for (std::size_t at = 0; at < layers.size(); ++at) sum[at % sum.size()] += layers[at];
+    const auto value = [&](std::size_t at) { return std::complex<double>(heard[at].i, heard[at].q); };
+    const std::size_t pilot = std::countr_zero(pdu.dmrs_symb_pos) * pdu.subcarriers();
+    const std::complex<double> gain = value(pilot) / sum[pilot];
+    EXPECT_NEAR(std::abs(gain) * std::sqrt(pdu.nr_of_layers), 2000, 5) << shape.name;
+    int differing = 0;
+    for (std::size_t at = 0; at < sum.size(); ++at)
+      differing += std::abs(value(at) - gain * sum[at]) > 10 ? 1 : 0;
+    // The reference draws the UCI's bits. They lie in two symbols, over which a DFT spreads them.
+    EXPECT_LE(differing,
+              pdu.transform_precoding ? 2 * pdu.subcarriers() : pdu.elements_of(pdu.uci.coded_bits()))
+        << shape.name;
+  }
 }
 
 TEST(RadioUnit, ASpurIsTakenOutOfAnyShapeAndNothingElseIs) {

@@ -92,6 +92,18 @@ bool is_even(const PilotResidue& residue, int prbs, float least, const Limits& l
          residue.most_in_a_prb <= limits.prb * (other_prbs + least * kSubcarriersPerPrb);
 }
 
+/// A pilot of 0 was blanked, unless the rest of its comb is `weak` too. Then it may have been rounded to 0,
+/// in a fade or where two layers cancel.
+bool is_blanked(const PilotPattern& pattern, const PilotResidue& residue, int prb, int pilot, float weak) {
+  const float* powers = &residue.power[prb * kPilotsPerPrb];
+  if (powers[pilot] != 0) return false;
+  const int combs = pattern.combs();
+  const int others = kPilotsPerPrb / combs - 1;
+  float sum = 0;
+  for (int at = pilot % combs; at < kPilotsPerPrb; at += combs) sum += powers[at];
+  return sum > weak * static_cast<float>(others);
+}
+
 Complex reading(const PilotReadings& readings, int symbol, int at) {
   return {readings.symbol(symbol)[at], readings.symbol(symbol)[kStride + at]};
 }
@@ -168,7 +180,7 @@ Survey survey(const PilotPattern& pattern, const PilotReadings& readings, const 
     if (prb.level > limits.prb * usual)
       disturb(first, kSubcarriersPerPrb, std::min(found.noise / prb.level, 1.0F));
     for (int pilot = 0; pilot < kPilotsPerPrb && residue.least_power == 0; ++pilot) {
-      if (residue.power[at * kPilotsPerPrb + pilot] == 0) disturb(first + 2 * pilot, 1, 0);
+      if (is_blanked(pattern, residue, at, pilot, limits.spur * usual)) disturb(first + 2 * pilot, 1, 0);
     }
     if (prb.peak <= limits.spur * usual) continue;
     const auto levels = levels_in(residue, at);
