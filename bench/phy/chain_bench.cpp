@@ -187,7 +187,8 @@ std::vector<Mix> mixes() {
                            {"large", Sizes::kLarge},
                            {"edge", Sizes::kCellEdge}}) {
     all.push_back(still);
-    for (const auto [antennas, combine] : rig::LinkModel::kReceivers) {
+    for (const auto [antennas, combine, layers] : rig::LinkModel::kReceivers) {
+      if (layers > 1) continue;
       const phy::Config config{.antennas = antennas, .combine_at_radio = combine};
       all.push_back(
           {still.name + "-tdla30-" + std::to_string(antennas) + "to" + std::to_string(config.streams()),

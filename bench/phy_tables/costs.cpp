@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <chrono>
+#include <ctime>
 
 #include "phy/decode_cost.h"
 #include "points.h"
@@ -47,13 +47,18 @@ std::vector<Shape> shapes() {
   return all;
 }
 
-/// A trial is far shorter than a time slice, so the median is of those that kept their core.
+double thread_nanos() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return 1e9 * now.tv_sec + now.tv_nsec;
+}
+
 struct Median : std::vector<double> {
   template <class Work>
   void time(Work work) {
-    const auto start = std::chrono::steady_clock::now();
+    const double start = thread_nanos();
     work();
-    push_back(std::chrono::duration<double, std::nano>(std::chrono::steady_clock::now() - start).count());
+    push_back(thread_nanos() - start);
   }
   double value() {
     std::ranges::sort(*this);
@@ -93,11 +98,14 @@ int compare_costs(const Options& options) {
           whole.time([&] { link.decode(); });
           estimation.time([&] { link.phy().prepare(link.decoding()); });
           demodulation.time([&] { demodulate(link.decoding().receptions[0]); });
+          // The first brings its decoder back into the caches.
+          send(yardstick, usual);
+          yardstick.decode();
           send(yardstick, usual);
           known.time([&] { yardstick.decode(); });
         }
         const auto scaled = [&](Median& times) {
-          return (times.value() - nothing.value()) * yardstick.cost() / known.value();
+          return (times.value() - nothing.value()) * yardstick.cost() / (known.value() - nothing.value());
         };
         fmt::print("{},{},{},{},{:.0f},{:.0f},{:.0f},{},{}\n", shape.name, shape.antennas, prbs, mcs,
                    scaled(estimation), scaled(demodulation) - scaled(estimation), scaled(whole),

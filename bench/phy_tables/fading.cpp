@@ -59,20 +59,23 @@ int check_conformance(const Options& options) {
 
 int print_losses(const Options& options) {
   using Model = rig::LinkModel;
-  constexpr std::size_t kRowsEach = rig::Propagation::kModelNames.size() * Model::kMcss.size();
+  constexpr std::size_t kRowsEach = Model::kChannels.size() * Model::kMcss.size();
   std::vector<Model::Row> rows(Model::kReceivers.size() * kRowsEach);
-  const auto config_of = [](std::size_t row) {
+  const auto channel_of = [](std::size_t row) {
+    return Model::kChannels[row % kRowsEach / Model::kMcss.size()];
+  };
+  const auto config_of = [&](std::size_t row) {
     const Model::Receiver receiver = Model::kReceivers[row / kRowsEach];
     // Usual offsets and movement, since following them costs a little whatever their size.
     return rig::AirConfig{
         .phy = {.antennas = receiver.antennas, .combine_at_radio = receiver.combine_at_radio},
-        .propagation = {static_cast<rig::Propagation::Model>(row % kRowsEach / Model::kMcss.size()), 50, 200,
-                        200}};
+        .propagation = {channel_of(row).model, 50, 200, 200}};
   };
   for_each_point(options, rows.size(), config_of, [&](PhyLink& link, std::size_t row) {
     const int mcs = Model::kMcss[row % Model::kMcss.size()];
-    const bool fades = row % kRowsEach >= Model::kMcss.size();
+    const bool fades = channel_of(row).model != rig::Propagation::Model::kFlat;
     link.layers = Model::kReceivers[row / kRowsEach].layers;
+    link.subcarrier_spacing = channel_of(row).subcarrier_spacing;
     const Model model(link.config(), {}, {link.layers, link.subcarrier_spacing});
     for (std::size_t at = 0; at < Model::kPrbs.size(); ++at) {
       const phy::Waterfall still = model.still(mcs, Model::kPrbs[at]);
@@ -90,9 +93,10 @@ int print_losses(const Options& options) {
       cells += fmt::format("{{{:.2f}, {:.2f}}}, ", loss.shift_db, loss.sigma_db);
     const phy::Config config = config_of(row).phy;
     const int layers = Model::kReceivers[row / kRowsEach].layers;
-    fmt::print("{{{{{}}}}},  // {}, {} to {}{}, MCS {}\n", cells.substr(0, cells.size() - 2),
-               rig::Propagation::kModelNames[row % kRowsEach / Model::kMcss.size()], config.antennas,
-               config.streams(), layers == 1 ? "" : fmt::format(", {} layers", layers),
+    fmt::print("{{{{{}}}}},  // {}{}, {} to {}{}, MCS {}\n", cells.substr(0, cells.size() - 2),
+               rig::Propagation::kModelNames[static_cast<int>(channel_of(row).model)],
+               channel_of(row).subcarrier_spacing == 0 ? " at 15 kHz" : "", config.antennas, config.streams(),
+               layers == 1 ? "" : fmt::format(", {} layers", layers),
                Model::kMcss[row % Model::kMcss.size()]);
   }
   return 0;

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "phy/tables.h"
+#include "compression/bfp.h"
 
 namespace ranpool::phy {
 namespace {

@@ -20,10 +20,12 @@ class Response {
   static constexpr int kPrbs = 7;
   static constexpr int kRow = 12 * kPrbs;
 
-  Response(const Propagation& propagation, std::uint64_t user, Slot slot, std::uint16_t first_prb = 0) {
+  Response(const Propagation& propagation, std::uint64_t user, Slot slot, std::uint16_t first_prb = 0,
+           int numerology = 1) {
     const std::vector<nr::Point> grid(nr::grid_elements(kPrbs) + nr::kPadding);
     const std::vector<nr::Iq> silence(samples_.size());
-    fade({propagation, 2, mix(user, 1), kAmplitude}, phy::make_pusch({}, slot, 0, {first_prb, kPrbs}),
+    fade({propagation, 2, mix(user, 1), kAmplitude},
+         phy::make_pusch({0, numerology}, slot, 0, {first_prb, kPrbs}),
          {{grid.data(), nr::grid_elements(kPrbs)}}, silence.data(), samples_.data());
   }
   Wide at(int symbol, int subcarrier, int antenna = 0) const {
@@ -102,13 +104,24 @@ TEST_P(Fading, WithoutDopplerIsStillForASlotAndThenNew) {
 }
 
 TEST_P(Fading, OffsetsTurnSymbolsAndSubcarriers) {
-  const Response response({Model::kFlat, 0, 300, 200}, 1, 3);
-  for (const auto [symbol, subcarrier] : {std::array{0, 83}, {13, 0}, {7, 41}}) {
-    const double turns = 300 * 0.5e-3 * symbol / 14 - 30e3 * 200e-9 * subcarrier;
-    EXPECT_LT(std::abs(response.at(symbol, subcarrier) / response.at(0, 0) -
-                       std::polar(1.0, 2 * std::numbers::pi * turns)),
-              2e-3);
+  for (const int numerology : {0, 1}) {
+    const Response response({Model::kFlat, 0, 300, 200}, 1, 3, 0, numerology);
+    for (const auto [symbol, subcarrier] : {std::array{0, 83}, {13, 0}, {7, 41}}) {
+      const double turns =
+          300 * 1e-3 / (1 << numerology) * symbol / 14 - 15e3 * (1 << numerology) * 200e-9 * subcarrier;
+      EXPECT_LT(std::abs(response.at(symbol, subcarrier) / response.at(0, 0) -
+                         std::polar(1.0, 2 * std::numbers::pi * turns)),
+                2e-3);
+    }
   }
+}
+
+TEST_P(Fading, MovesTwiceAsFarInASlotOf15Kilohertz) {
+  const Wide correlation = mean_over_users([](int user) {
+    const Response response({Model::kTdlB100, 200}, user, 1, 0, 0);
+    return response.at(13, 5) * std::conj(response.at(0, 5));
+  });
+  EXPECT_NEAR(correlation.real(), std::cyl_bessel_j(0, 2 * std::numbers::pi * 200 * 1e-3 * 13 / 14), 0.08);
 }
 
 TEST(LinkModel, PredictsTheRealReceiverAndTheModelledOne) {
@@ -117,24 +130,34 @@ TEST(LinkModel, PredictsTheRealReceiverAndTheModelledOne) {
     Propagation propagation;
     int prbs;
     int mcs;
+    LinkModel::Sender sender = {1, 1};
   };
   for (const Case& one : {Case{{}, {Model::kTdlA30}, 3, 7},
                           {{.antennas = 2}, {Model::kTdlB100, 400, 200}, 9, 13},
                           {{.antennas = 4}, {Model::kTdlA30, 10, 200, 300}, 2, 2},
                           {{.antennas = 4, .combine_at_radio = true}, {Model::kTdlC300, 100}, 7, 22},
-                          {{.antennas = 2}, {}, 6, 17}}) {
-    const LinkModel model(one.config, one.propagation);
+                          {{.antennas = 2}, {}, 6, 17},
+                          {{.antennas = 2}, {}, 5, 21, {2, 1}},
+                          {{.antennas = 2}, {Model::kTdlA30, 10}, 8, 8, {2, 1}},
+                          {{.antennas = 4}, {Model::kTdlB100, 100, 200}, 6, 16, {2, 1}},
+                          {{.antennas = 4}, {Model::kTdlA30}, 3, 6, {4, 1}},
+                          {{.antennas = 2}, {Model::kTdlC300, 100, 200}, 24, 12, {1, 0}},
+                          {{}, {Model::kTdlB100, 200}, 10, 7, {1, 0}},
+                          {{.antennas = 4}, {Model::kTdlC300, 30}, 12, 18, {2, 0}}}) {
+    const LinkModel model(one.config, one.propagation, one.sender);
     const double snr_db = model.snr_needed_db(one.mcs, one.prbs, 0.1, 1);
     EXPECT_NEAR(model.block_error_rate(one.mcs, one.prbs, snr_db, 1), 0.1, 1e-3);
     for (const bool modelled : {false, true}) {
       AirConfig config{.phy = one.config, .propagation = one.propagation};
       config.phy.modelled = modelled;
       PhyLink link(config);
+      link.layers = one.sender.layers;
+      link.subcarrier_spacing = one.sender.subcarrier_spacing;
       std::normal_distribution<double> varied(snr_db, 1);
       int failed = 0;
-      for (int block = 0; block < 1500; ++block)
+      for (int block = 0; block < 5000; ++block)
         failed += !link.first_try_delivers(one.prbs, one.mcs, varied(link.random()));
-      EXPECT_NEAR(failed, 150, 45) << one.mcs << ", " << modelled;
+      EXPECT_NEAR(failed, 500, 150) << one.mcs << ", " << modelled;
     }
   }
 }

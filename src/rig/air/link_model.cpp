@@ -13,7 +13,7 @@ namespace ranpool::rig {
 namespace {
 
 // clang-format off
-constexpr std::array<LinkModel::Row, Propagation::kModelNames.size() * LinkModel::kReceivers.size() * LinkModel::kMcss.size()> kRows = {{
+constexpr std::array<LinkModel::Row, LinkModel::kChannels.size() * LinkModel::kReceivers.size() * LinkModel::kMcss.size()> kRows = {{
 #include "rig/air/link_losses.inc"
 }};
 // clang-format on
@@ -50,8 +50,12 @@ LinkModel::LinkModel(const phy::Config& config, const Propagation& propagation, 
   const auto* receiver =
       std::ranges::find(kReceivers, Receiver{config.antennas, config.streams() < config.antennas, layers});
   if (receiver == kReceivers.end()) throw InputError("a link has more layers than streams");
-  rows_ = &kRows.at(((receiver - kReceivers.begin()) * Propagation::kModelNames.size() +
-                     static_cast<int>(propagation.model)) *
+  const auto* channel = std::ranges::find(kChannels, Channel{propagation.model, sender.subcarrier_spacing});
+  if (channel == kChannels.end()) {
+    channel = std::ranges::find(kChannels, Channel{propagation.model, 1});
+    halves_prbs_ = fades_;
+  }
+  rows_ = &kRows.at(((receiver - kReceivers.begin()) * kChannels.size() + (channel - kChannels.begin())) *
                     kMcss.size());
   if (fades_ && propagation.doppler_hz > 0) {
     // The receiver follows a straight line, so it misses a bend that grows as the square of the Doppler
@@ -75,8 +79,7 @@ phy::Waterfall LinkModel::still(int mcs, int prbs) const {
 }
 
 LinkModel::Loss LinkModel::loss(int mcs, int prbs) const {
-  // Fades go by hertz, and the table is for 30 kHz.
-  if (fades_ && sender_.subcarrier_spacing == 0) prbs = nr::divide_up(prbs, 2);
+  if (halves_prbs_) prbs = nr::divide_up(prbs, 2);
   const std::size_t row = interval_of(kMcss, mcs);
   const std::size_t column = interval_of(kPrbs, prbs);
   const float across = std::log(static_cast<float>(prbs) / kPrbs[column]) /

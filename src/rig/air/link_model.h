@@ -20,13 +20,19 @@ class LinkModel {
 
     bool operator==(const Receiver&) const = default;
   };
+  struct Channel {
+    Propagation::Model model;
+    int subcarrier_spacing;
+
+    bool operator==(const Channel&) const = default;
+  };
   /// What is sent. Three layers are taken for four.
   struct Sender {
     int layers;
     int subcarrier_spacing;
   };
-  /// link_losses.inc has a row for each of these receivers, for each model, for each of these MCSs. A row has
-  /// a Loss for each of these PRB counts.
+  /// link_losses.inc has a row for each of these receivers, for each of these channels, for each of these
+  /// MCSs. A row has a Loss for each of these PRB counts.
   static constexpr std::array<Receiver, 8> kReceivers = {{{1, false, 1},
                                                           {2, false, 1},
                                                           {4, false, 1},
@@ -35,6 +41,11 @@ class LinkModel {
                                                           {2, false, 2},
                                                           {4, false, 2},
                                                           {4, false, 4}}};
+  static constexpr std::array<Channel, 5> kChannels = {{{Propagation::Model::kFlat, 1},
+                                                        {Propagation::Model::kTdlA30, 1},
+                                                        {Propagation::Model::kTdlB100, 1},
+                                                        {Propagation::Model::kTdlC300, 1},
+                                                        {Propagation::Model::kTdlC300, 0}}};
   static constexpr std::array<int, 10> kMcss = {0, 4, 5, 10, 11, 15, 19, 20, 24, 27};
   static constexpr std::array<int, 5> kPrbs = {1, 4, 16, 64, 273};
   /// The shift of the waterfall's middle, and the standard deviation that fades add to it.
@@ -73,6 +84,8 @@ class LinkModel {
   Sender sender_;
   /// Null for a still channel and one antenna.
   const Row* rows_ = nullptr;
+  /// Fades go by hertz, so a block at 15 kHz counts half its PRBs in rows for 30 kHz.
+  bool halves_prbs_ = false;
   bool fades_ = false;
   /// What the receiver cannot follow through the slot, as a share of the signal's power.
   double doppler_noise_ = 0;
