@@ -1,12 +1,16 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "api/pool.h"
 #include "upper/import.h"  // IWYU pragma: export
 
 namespace ranpool {
+namespace durable {
+class Logs;
+}
 
 /// One thing that the pool has said of a user's uplink. upper::Application explains each kind.
 struct Record {
@@ -44,6 +48,20 @@ struct DurableOptions {
   std::size_t checkpoint_bytes = std::size_t{64} << 20;  ///< of the log, between checkpoints
 };
 
+/// Makes the receiver of one site, each time that this node takes the site. It and each receiver are called on
+/// that site's own thread, and the receiver is destroyed there once the site has moved on.
+///
+/// The last node's receiver may still take a few records, or make a checkpoint, while the next one is restored.
+/// It takes only records that the next one gets too, under the same numbers. So write each record's effects under
+/// its site and number, where writing them again changes nothing.
+using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
+
+struct SharedOptions {
+  upper::Sender* sender = nullptr;
+  /// Of one site's log. A node that takes the site reads and replays up to this much first.
+  std::size_t checkpoint_bytes = std::size_t{1} << 20;
+};
+
 /// An upper::Application that keeps a log in a folder, so that a Receiver gets each record exactly once
 /// through crashes and power cuts. It serves one `Pool::run_upper`.
 ///
@@ -59,6 +77,9 @@ class DurableApplication final : public upper::Application {
   /// Makes the folder if need be, but not its parent. The receiver and the sender outlive it.
   DurableApplication(const std::filesystem::path& folder, Receiver& receiver,
                      const DurableOptions& options = {});
+  /// For a folder that all upper nodes share, so that they take over each other's sites. It has a log for each
+  /// site, in `site-N`. A claim or a restore of one takes only that site from the run.
+  DurableApplication(const std::filesystem::path& folder, Receivers receivers, const SharedOptions& options = {});
   DurableApplication(const DurableApplication&) = delete;
   DurableApplication& operator=(const DurableApplication&) = delete;
   /// Without `finish`, it is as a crash.
@@ -69,6 +90,9 @@ class DurableApplication final : public upper::Application {
   void finish();
 
   void claim(int site) override;
+  bool shares_storage() const override { return shares_storage_; }
+  bool has_lost(int site) override;
+  void release(int site) override;
   std::optional<std::vector<upper::Entry>> ledger(int site) override;
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
   void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
@@ -94,10 +118,9 @@ class DurableApplication final : public upper::Application {
   }
 
  private:
-  class Writer;
-
   upper::Sender& sender_;
-  std::unique_ptr<Writer> writer_;
+  bool shares_storage_ = false;
+  std::unique_ptr<durable::Logs> logs_;
 };
 
 }  // namespace ranpool

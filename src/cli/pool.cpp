@@ -104,7 +104,8 @@ std::string numbers_where(int count, const std::function<bool(int)>& holds) {
 
 void print_status(const membership::MapStore& store, const Roster& roster) {
   fmt::print("Version {}, in {}\n", roster.version(), store.name());
-  for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite}) {
+  for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite, NodeKind::kUpper}) {
+    if (kind == NodeKind::kUpper && roster.count(kind) == 1) continue;
     for (const State state : {State::kIn, State::kDraining, State::kDrained, State::kOut}) {
       const std::string numbers = numbers_where(roster.count(kind), [&](int index) {
         return roster.state({kind, index}) == state;
@@ -130,8 +131,23 @@ void print_turns(const membership::TurnBook& book, int sites) {
   }
 }
 
+void print_holders(const membership::TurnBook& book, const Roster& roster, const protocol::Settings& settings) {
+  for (int upper = 0; upper < settings.uppers && settings.uppers > 1; ++upper) {
+    const auto has = [&](int site) { return book.upper_of(site, settings) == upper; };
+    const std::string held = numbers_where(settings.sites, has);
+    const std::string due = numbers_where(settings.sites, [&](int site) { return !has(site) && roster.home_of(site) == upper; });
+    fmt::print("{} has {}{}\n", NodeId::upper(upper).name(), held.empty() ? "no site" : "sites " + held,
+               due.empty() ? "" : "; its own that are elsewhere: " + due);
+  }
+}
+
+membership::TurnBook read_turns(const Options& options, const protocol::Settings& settings) {
+  const auto store = membership::open_turn_store(options.folder, settings);
+  return turn_book_of(*store, store->read({}), settings);
+}
+
 /// All of them if none is named.
-std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings) {
+std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings, const membership::TurnBook& book) {
   std::set<int> sites;
   for (int site = 0; names.empty() && site < settings.sites; ++site) sites.insert(site);
   for (const std::string& name : names) {
@@ -143,7 +159,7 @@ std::set<int> sites_named(const std::vector<std::string>& names, const protocol:
                                    name, settings.uppers - 1, settings.sites - 1));
     }
     for (int site = 0; site < settings.sites; ++site) {
-      if ((is_upper ? settings.upper_of_site(site) : site) == node.index()) sites.insert(site);
+      if ((is_upper ? book.upper_of(site, settings) : site) == node.index()) sites.insert(site);
     }
   }
   return sites;
@@ -151,9 +167,9 @@ std::set<int> sites_named(const std::vector<std::string>& names, const protocol:
 
 void flag_turns(const Options& options, bool node::Turn::*flag) {
   const Pool pool(options.folder);
-  const std::set<int> sites = sites_named(options.nodes, pool.settings);
   const auto store = membership::open_turn_store(options.folder, pool.settings);
   const auto set_flags = [&](membership::TurnBook& book) {
+    const std::set<int> sites = sites_named(options.nodes, pool.settings, book);
     bool has_any = false;
     for (auto& [site, turn] : book.turns) {
       if (sites.contains(site)) has_any = turn.*flag = true;
@@ -190,10 +206,68 @@ Roster wait_until_drained(membership::MapStore& store, const protocol::Settings&
   }
 }
 
-void change_map(const Options& options, Change change) {
+void require_shared_storage(const Options& options, const Pool& pool, const std::vector<std::string>& nodes) {
+  const membership::TurnBook book = read_turns(options, pool.settings);
+  const std::set<int> sites = sites_named(nodes, pool.settings, book);
+  for (const auto& [site, turn] : book.turns) {
+    if (!sites.contains(site) || turn.holder.term != 0) continue;
+    throw InputError(fmt::format("the application of upper-{} does not share its storage, so no site can move to it or from it",
+                                 book.upper_of(site, pool.settings)));
+  }
+}
+
+void require_version(const Options& options, const Roster& newest) {
+  if (options.if_version && newest.version() != *options.if_version)
+    throw InputError(fmt::format("the map is at version {}, not {}", newest.version(), *options.if_version));
+}
+
+void check_wait(const Options& options) {
   if (options.wait_s && !(*options.wait_s >= 0 && *options.wait_s <= kLongestWaitSeconds)) {
     throw InputError(fmt::format("--wait is 0 to {} seconds", kLongestWaitSeconds));
   }
+}
+
+void move_sites(const Options& options) {
+  using Clock = std::chrono::steady_clock;
+  check_wait(options);
+  if (options.nodes.size() < 2) throw InputError("name the sites, and then the upper node that is to have them");
+  const Pool pool(options.folder);
+  require_one_map(options, pool);
+  std::vector<NodeId> sites;
+  sites.reserve(options.nodes.size());
+  for (const std::string& name : options.nodes) sites.push_back(Roster(pool.settings).node_named(name));
+  const NodeId upper = sites.back();
+  sites.pop_back();
+  require_shared_storage(options, pool, options.nodes);
+  const membership::TurnBook before = read_turns(options, pool.settings);
+  const auto store = membership::open_store(options.folder);
+  const Roster roster = update(*store, pool.settings, [&](Roster& newest) {
+    require_version(options, newest);
+    for (const NodeId site : sites) newest.move(site, upper);
+  });
+  const auto end = Clock::now() + std::chrono::duration<double>(options.wait_s.value_or(0));
+  membership::TurnBook book = before;
+  // A node enters itself before it has seen the ledger, and takes a turn after.
+  const auto has_moved = [&](NodeId site) {
+    const auto turn_in = [&](const membership::TurnBook& one) {
+      return one.turns.contains(site.index()) ? one.turns.at(site.index()) : node::Turn{};
+    };
+    return book.upper_of(site.index(), pool.settings) == upper.index() &&
+           (before.upper_of(site.index(), pool.settings) == upper.index() || turn_in(book).value != turn_in(before).value);
+  };
+  for (; options.wait_s && !std::ranges::all_of(sites, has_moved); book = read_turns(options, pool.settings)) {
+    if (Clock::now() >= end) {
+      throw std::runtime_error(fmt::format("{} has not taken them all after {} s, and the order stands. It may be dead, cut off from the map or the servers, or have other storage",
+                      upper.name(), *options.wait_s));
+    }
+    membership::pause_for(membership::Millis(50), {});
+  }
+  print_status(*store, roster);
+  print_holders(book, roster, pool.settings);
+}
+
+void change_map(const Options& options, Change change) {
+  check_wait(options);
   const Pool pool(options.folder);
   require_one_map(options, pool);
   const auto store = membership::open_store(options.folder);
@@ -202,14 +276,12 @@ void change_map(const Options& options, Change change) {
   for (const std::string& word : options.nodes) {
     const std::size_t equals = change == Change::kAdd ? word.find('=') : std::string::npos;
     nodes.push_back(Roster(pool.settings).node_named(word.substr(0, equals)));
+    if (change == Change::kDrain && nodes.back().kind() == NodeKind::kUpper) require_shared_storage(options, pool, {word});
     if (equals != std::string::npos) joining[nodes.back()] = live::resolve(word.substr(equals + 1));
   }
 
   Roster roster = update(*store, pool.settings, [&](Roster& newest) {
-    if (options.if_version && newest.version() != *options.if_version) {
-      throw InputError(
-          fmt::format("the map is at version {}, not {}", newest.version(), *options.if_version));
-    }
+    require_version(options, newest);
     newest.leave_out(pool.book.spares);
     for (const auto& [spare, address] : joining) newest.join(spare, address, pool.book, nodes);
     for (const NodeId spare : pool.book.spares) {
@@ -245,7 +317,7 @@ CLI::App* add_verb(CLI::App& pool, Options& options, const std::string& name, co
 }  // namespace
 
 void add_pool_commands(CLI::App& app) {
-  CLI::App* pool = app.add_subcommand("pool", "Show or change which servers and sites are in service");
+  CLI::App* pool = app.add_subcommand("pool", "Show or change which nodes are in service");
   pool->require_subcommand(1);
   pool->footer("Example:\n  ranpool pool drain /var/lib/ranpool server-4 --wait 30");
   const auto options = std::make_shared<Options>();
@@ -260,8 +332,9 @@ void add_pool_commands(CLI::App& app) {
     roster.leave_out(known.book.spares);
     if (options->json) return fmt::print("{}", roster.json());
     print_status(*store, roster);
-    const auto turns = membership::open_turn_store(options->folder, known.settings);
-    print_turns(turn_book_of(*turns, turns->read({}), known.settings), known.settings.sites);
+    const membership::TurnBook book = read_turns(*options, known.settings);
+    print_holders(book, roster, known.settings);
+    print_turns(book, known.settings.sites);
   });
 
   const auto add_shared_flag = [&](CLI::App* command) {
@@ -269,7 +342,7 @@ void add_pool_commands(CLI::App& app) {
   };
   const auto add_change = [&](Change change, const char* name, const char* what, const char* example) {
     CLI::App* command = add_verb(*pool, *options, name, what, example);
-    command->add_option("NODE", options->nodes, "server-N or site-N; all change in one version")->required();
+    command->add_option("NODE", options->nodes, "server-N, site-N or upper-N; all change in one version")->required();
     command->add_option("--if-version", options->if_version,
                         "Change nothing unless the map is at this version");
     add_shared_flag(command);
@@ -277,14 +350,21 @@ void add_pool_commands(CLI::App& app) {
     return command;
   };
   add_change(Change::kAdd, "add",
-             "Put servers or sites into service, or call off a drain. A spare joins as NODE=HOST:PORT",
+             "Put nodes into service, or call off a drain. A spare joins as NODE=HOST:PORT",
              " server-4 site-17=roof-17:21000");
-  add_change(Change::kDrain, "drain", "Have servers or sites hand over their work", " server-4 --wait 30")
+  add_change(Change::kDrain, "drain", "Have nodes hand over their work", " server-4 --wait 30")
       ->add_option("--wait", options->wait_s, "Wait this long at most, until they can be stopped")
       ->type_name("SECONDS");
-  add_change(Change::kRemove, "remove", "Mark drained servers or sites as gone", " server-4")
+  add_change(Change::kRemove, "remove", "Mark drained nodes as gone", " server-4")
       ->add_flag("--force", options->force,
                  "Also one that has not drained: it is dead, or not installed yet");
+
+  CLI::App* move = add_verb(*pool, *options, "move", "Give sites to another upper node", " site-17 upper-2 --wait 30");
+  move->add_option("NODE", options->nodes, "One site-N or more, and then upper-N")->required();
+  move->add_option("--wait", options->wait_s, "Wait this long at most, until it has them")->type_name("SECONDS");
+  move->add_option("--if-version", options->if_version, "Change nothing unless the map is at this version");
+  add_shared_flag(move);
+  move->callback([options] { move_sites(*options); });
 
   const auto add_flagging = [&](bool node::Turn::*flag, const char* name, const char* what,
                                 const char* example) {

@@ -187,6 +187,14 @@ struct Asked {
   Slot slot = 0;
 };
 
+/// Upper layers that share their storage: from this slot on, they are asked for each of the site's downlink
+/// slots, or no longer. A life begins with no site.
+struct Served {
+  Slot slot = 0;
+  std::uint16_t site = 0;
+  bool begins = false;
+};
+
 /// Any node's runtime: it ran over 250 us behind its schedule during this time.
 struct Late {
   Nanos from = 0;
@@ -212,6 +220,7 @@ class Recorder {
   virtual void record(const Ending& event) = 0;
   virtual void record(const Submit& event) = 0;
   virtual void record(const Asked& event) = 0;
+  virtual void record(const Served& event) = 0;
   virtual void record(const Air& event) = 0;
   virtual void record(const Late& event) = 0;
 

@@ -54,7 +54,7 @@ struct LostPacket {
 /// A record's kind is its place here.
 using Kinds =
     std::tuple<StoredAttempt, Hold, Takeover, Combine, Deliver, Submit, Air, Late, Start, Ending, Gap, Rewind,
-               Forgot, Acknowledge, Report, PlaysLoss, LostPacket, Asked, Recovered, Noted>;
+               Forgot, Acknowledge, Report, PlaysLoss, LostPacket, Asked, Recovered, Noted, Served>;
 
 inline constexpr std::size_t kRecordPrefixBytes = 2;
 inline constexpr std::size_t kMaxRecordBytes = 128;
@@ -110,6 +110,7 @@ void fields(auto& io, Air& e) {
   io.word(e.digest);
 }
 void fields(auto& io, Asked& e) { io.numbers(e.slot); }
+void fields(auto& io, Served& e) { io.numbers(e.slot, e.site, e.begins); }
 void fields(auto& io, Late& e) { io.numbers(e.from, e.to); }
 void fields(auto& io, PlaysLoss& e) { io.numbers(e.start); }
 void fields(auto& io, LostPacket& e) { io.numbers(e.site, e.slot); }

@@ -39,6 +39,7 @@ void StreamRecorder::record(const Forgot& event) { store(in_true_time(event, clo
 void StreamRecorder::record(const Ending& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Submit& event) { store(event); }
 void StreamRecorder::record(const Asked& event) { store(event); }
+void StreamRecorder::record(const Served& event) { store(event); }
 void StreamRecorder::record(const Air& event) { store(event); }
 void StreamRecorder::record(const Late& event) { store(event); }
 void StreamRecorder::record(const PlaysLoss& event) { store(event); }

@@ -26,6 +26,7 @@ class StreamRecorder : public Recorder {
   void record(const Ending& event) final;
   void record(const Submit& event) final;
   void record(const Asked& event) final;
+  void record(const Served& event) final;
   void record(const Air& event) final;
   void record(const Late& event) final;
   void record(const PlaysLoss& event);

@@ -11,9 +11,8 @@ std::vector<NodeId> followed_by(const protocol::Settings& settings,
   for (const auto& [id, counters, folder] : nodes) {
     if (id.kind() == NodeKind::kServer || id.kind() == NodeKind::kSite) followed.insert(id);
     if (id.kind() != NodeKind::kUpper) continue;
-    for (int site = 0; site < settings.sites; ++site) {
-      if (settings.upper_of_site(site) == id.index()) followed.insert(NodeId::site(site));
-    }
+    for (int site = 0; site < settings.sites; ++site) followed.insert(NodeId::site(site));
+    for (int upper = 0; upper < settings.uppers; ++upper) followed.insert(NodeId::upper(upper));
   }
   return {followed.begin(), followed.end()};
 }

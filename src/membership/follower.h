@@ -58,7 +58,7 @@ class Follower {
   std::shared_ptr<MapStore> store_;
   TurnKeeper keeper_;
   Process process_;
-  std::vector<NodeId> followed_;  ///< its own servers and sites, and the sites of its upper nodes
+  std::vector<NodeId> followed_;  ///< its own servers and sites, or all sites and upper nodes
   std::optional<Roster> obeyed_;
   std::set<NodeId> retired_;  ///< of its own
   bool has_entered_folder_ = false;

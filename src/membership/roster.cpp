@@ -16,6 +16,18 @@ namespace {
 constexpr int kFormat = 3;
 constexpr std::int64_t kMaxVersion = std::numeric_limits<node::MapVersion>::max();
 
+void require_site_and_upper(NodeId site, NodeId upper) {
+  if (site.kind() != NodeKind::kSite || upper.kind() != NodeKind::kUpper)
+    throw InputError(fmt::format("a site moves to an upper node, and not {} to {}", site.name(), upper.name()));
+}
+
+bool has_an_upper_in_service(const Roster& roster) {
+  for (int upper = 0; upper < roster.count(NodeKind::kUpper); ++upper) {
+    if (roster.state(NodeId::upper(upper)) == State::kIn) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Roster::Roster(const protocol::Settings& settings, const std::string& json) : Roster(settings) {
@@ -55,6 +67,13 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
     if (!address) throw InputError(name + " must have an IPv4 address and a port");
     addresses_[node_named(name)] = *address;
   }
+  const Json homes = document.value("homes", Json::object());
+  for (const auto& [name, value] : homes.items()) {
+    const NodeId site = node_named(name);
+    const NodeId upper = node_named(value.is_string() ? value.get<std::string>() : "");
+    require_site_and_upper(site, upper);
+    homes_[site.index()] = upper.index();
+  }
   const Json retired = document.value("retired", Json::object());
   for (const auto& [name, folders] : retired.items()) {
     for (const Json& folder : folders) retire(node_named(name), id_of(folder));
@@ -71,6 +90,7 @@ std::string Roster::json() const {
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, version] : called_) document["called"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
+  for (const auto& [site, upper] : homes_) document["homes"][NodeId::site(site).name()] = NodeId::upper(upper).name();
   for (const auto& [node, folder] : retired_) document["retired"][node.name()].push_back(text_of_id(folder));
   return document.dump(2) + '\n';
 }
@@ -95,7 +115,7 @@ void Roster::advance_to(std::int64_t known) {
 }
 
 node::Members Roster::members() const {
-  node::Members members{static_cast<node::MapVersion>(version_), {}};
+  node::Members members{static_cast<node::MapVersion>(version_), {}, homes_};
   for (const auto& [node, version] : since_) members.terms[node].since = version;
   for (const auto& [node, version] : called_) members.terms[node].called = version;
   for (const auto& [node, state] : exceptions_) {
@@ -167,10 +187,27 @@ void Roster::set(NodeId node, State state) {
   if (state == State::kIn) exceptions_.erase(node);
 }
 
+int Roster::home_of(int site) const {
+  const auto found = homes_.find(site);
+  return found == homes_.end() ? settings_->upper_of_site(site) : found->second;
+}
+
+void Roster::move(NodeId site, NodeId upper) {
+  require_site_and_upper(site, upper);
+  if (state(upper) != State::kIn)
+    throw InputError(fmt::format("{} is {}: add it first", upper.name(), name_of(state(upper))));
+  homes_[site.index()] = upper.index();
+  if (upper.index() == settings_->upper_of_site(site.index())) homes_.erase(site.index());
+}
+
+int Roster::count(NodeKind kind) const {
+  return kind == NodeKind::kServer ? settings_->servers : kind == NodeKind::kSite ? settings_->sites : settings_->uppers;
+}
+
 NodeId Roster::node_named(std::string_view name) const {
   const std::optional<NodeId> node = NodeId::parse(name);
-  if (!node || (node->kind() != NodeKind::kServer && node->kind() != NodeKind::kSite)) {
-    throw InputError(fmt::format("'{}' is not server-N or site-N", name));
+  if (!node || node->kind() == NodeKind::kSwitch) {
+    throw InputError(fmt::format("'{}' is not server-N, site-N or upper-N", name));
   }
   if (node->index() >= count(node->kind())) {
     throw InputError(fmt::format("{} is beyond this pool, whose configuration has room for {}s 0 to {}", name,
@@ -212,8 +249,9 @@ void apply(Roster& roster, Change change, std::span<const NodeId> nodes) {
       roster.set(node, State::kDraining);
     }
     const bool is_server = node.kind() == NodeKind::kServer;
-    thins_cover |= change == Change::kAdd ? !is_server && was != State::kIn : is_server && was == State::kIn;
+    thins_cover |= change == Change::kAdd ? node.kind() == NodeKind::kSite && was != State::kIn : is_server && was == State::kIn;
   }
+  if (!has_an_upper_in_service(roster)) throw InputError("the pool would have no upper node in service");
   if (const std::optional<int> domains = roster.domains_in_service();
       thins_cover && domains && *domains < 2) {
     throw InputError(fmt::format(

@@ -11,7 +11,7 @@
 #include "node/turns.h"
 #include "protocol/settings.h"
 
-/// The part of the pool map that changes while traffic flows: which servers and sites are in service. Where
+/// The part of the pool map that changes while traffic flows: which nodes are in service, and which upper node each site belongs to. Where
 /// each site's pair lies is fixed by the settings, in protocol::PoolMap.
 namespace ranpool::membership {
 
@@ -44,6 +44,10 @@ class Roster {
   void set(NodeId node, State state);
   /// The same for `out`, with a date even if it is out already as a spare.
   void declare_dead(NodeId node);
+  /// The upper node that has the site whenever it runs and is in service.
+  int home_of(int site) const;
+  /// Throws InputError unless they are a site, and an upper node that is in service.
+  void move(NodeId site, NodeId upper);
   node::Members members() const;
   /// Of the spares that have joined.
   const std::map<NodeId, live::Address>& addresses() const { return addresses_; }
@@ -59,10 +63,9 @@ class Roster {
   const std::set<std::pair<NodeId, node::FolderId>>& retired() const { return retired_; }
   bool operator==(const Roster&) const = default;
 
-  /// Reads `server-N` or `site-N` of this pool. Throws InputError.
+  /// Reads `server-N`, `site-N` or `upper-N` of this pool. Throws InputError.
   NodeId node_named(std::string_view name) const;
-  /// Of the servers, or of the sites.
-  int count(NodeKind kind) const { return kind == NodeKind::kServer ? settings_->servers : settings_->sites; }
+  int count(NodeKind kind) const;
 
   /// How many servers in service share no host or rack with each other. Nothing if no site carries traffic.
   std::optional<int> domains_in_service() const;
@@ -73,6 +76,7 @@ class Roster {
   std::map<NodeId, State> exceptions_;         ///< all but those that are in
   std::map<NodeId, node::MapVersion> since_;   ///< of all that were ever added or removed
   std::map<NodeId, node::MapVersion> called_;  ///< of servers that were ever put back into service
+  std::map<int, int> homes_;  ///< of the sites that have been moved
   std::map<NodeId, live::Address> addresses_;
   std::set<std::pair<NodeId, node::FolderId>> retired_;
   bool has_dates_ = true;  ///< they were stored, and not assumed

@@ -15,6 +15,11 @@ struct TurnBook {
   /// Throws InputError, also for that of another pool.
   TurnBook(const protocol::Settings& settings, const std::string& json);
   std::string json(const protocol::Settings& settings) const;
+  /// The upper node that has the site, or had it last.
+  int upper_of(int site, const protocol::Settings& settings) const {
+    const auto turn = turns.find(site);
+    return turn != turns.end() && turn->second.holder.term != 0 ? turn->second.holder.upper : settings.upper_of_site(site);
+  }
   bool operator==(const TurnBook&) const = default;
 
   node::Turns::BySite turns;

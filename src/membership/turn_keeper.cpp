@@ -8,8 +8,9 @@ constexpr int kTries = 8;
 
 void TurnKeeper::serve(node::Turns& turns, const std::optional<Roster>& map, const std::stop_token& stop) {
   for (int tries = 0; tries < kTries; ++tries) {
+    const std::uint64_t asked = turns.asked();
     read(stop);
-    turns.set_stored(book_.turns);
+    turns.set_stored(book_.turns, asked);
     const node::Turns::Wishes wishes = turns.wishes();
     TurnBook book = book_;
     for (const auto& [site, swap] : wishes.swaps) {
@@ -20,7 +21,7 @@ void TurnKeeper::serve(node::Turns& turns, const std::optional<Roster>& map, con
     for (const auto& [site, folder] : wishes.folders) folders[NodeId::site(site)] = folder;
     const bool has_entered = !map || replace_folders(std::move(folders), *map, book, stop);
     if (!write(std::move(book), stop)) continue;
-    turns.set_stored(book_.turns);
+    turns.set_stored(book_.turns, asked);
     if (has_entered) return;
   }
 }

@@ -5,7 +5,7 @@
 
 namespace ranpool::node {
 
-/// Whether a server or a site is wanted in service. Any thread may give an order, and the node looks once a
+/// Whether a node is wanted in service. Any thread may give an order, and the node looks once a
 /// slot. Valid as zeroed shared memory, which means "serve".
 class Duty {
  public:

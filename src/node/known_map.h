@@ -36,6 +36,7 @@ struct Members {
 
   MapVersion version = 0;
   std::map<NodeId, Term> terms;  ///< of all but those that have always been in
+  std::map<int, int> homes = {};  ///< by site, the upper node of each that has been moved
 };
 
 /// The newest pool map that one process has read. Its follower writes, and its nodes read, on any threads.

@@ -65,7 +65,7 @@ class Host {
 
   virtual history::Recorder& history() = 0;
   virtual Counters& counters() = 0;
-  /// A server's or a site's, by the newest pool map that this process has. It outlives the node.
+  /// By the newest pool map that this process has. It outlives the node.
   virtual Duty& duty(NodeId node) = 0;
   /// This process's, and forgotten with it. It outlives the node.
   virtual KnownMap& known_map() = 0;

@@ -7,10 +7,23 @@
 #include <mutex>
 #include <optional>
 
+#include "base/ids.h"
+
 namespace ranpool::node {
 
 /// Tells one folder of a server or a site from that of its replacement. 0 is none.
 using FolderId = std::uint64_t;
+
+/// Rises each time that an upper node takes a site. It stays 0 where the application shares no storage.
+using Term = std::uint32_t;
+
+/// The start of an upper node that has a site, or is about to claim it.
+struct Holder {
+  int upper = 0;
+  Boot boot = 0;
+  Term term = 0;  ///< 0 for none, and the site is then with the node that it is dealt to
+  bool operator==(const Holder&) const = default;
+};
 
 /// The map's store has one for each site, and the ledger that has its value is the site's present one.
 struct Turn {
@@ -18,6 +31,7 @@ struct Turn {
   std::uint64_t value = 0;   ///< random
   bool is_adopted = false;   ///< `ranpool pool adopt`: any ledger may take the next turn
   bool is_accepted = false;  ///< `ranpool pool accept`: the site's open doubts are to be forgotten
+  Holder holder = {};
   bool operator==(const Turn&) const = default;
 };
 
@@ -51,6 +65,23 @@ class Turns {
     wishes_.swaps[site] = swap;
     wake_();
   }
+  bool has_swap(int site) const {
+    const std::scoped_lock lock(lock_);
+    return wishes_.swaps.contains(site);
+  }
+  /// Of a swap with that `from`, which may be carried out all the same.
+  void withdraw(int site, const Turn& from) {
+    const std::scoped_lock lock(lock_);
+    if (const auto wish = wishes_.swaps.find(site); wish != wishes_.swaps.end() && wish->second.from == from)
+      wishes_.swaps.erase(wish);
+  }
+  /// Returns what `answered` will have reached once `stored` is of a read that began after this call.
+  std::uint64_t ask_to_read() {
+    const std::scoped_lock lock(lock_);
+    wake_();
+    return ++asked_;
+  }
+  std::uint64_t answered() const { return answered_; }
   /// A site needs no right to write to the store, so its upper node tells which folder has its place.
   void note_folder(int site, FolderId folder) {
     const std::scoped_lock lock(lock_);
@@ -69,16 +100,23 @@ class Turns {
     const std::scoped_lock lock(lock_);
     return wishes_;
   }
-  /// After each read and each write. A swap is forgotten once the store no longer has its `from`.
-  void set_stored(const BySite& stored) {
+  std::uint64_t asked() const {
+    const std::scoped_lock lock(lock_);
+    return asked_;
+  }
+  /// After each read and each write, with what `asked` was before the read. A swap is forgotten once the store
+  /// no longer has its `from`.
+  void set_stored(const BySite& stored, std::uint64_t asked = 0) {
     const std::scoped_lock lock(lock_);
     std::erase_if(wishes_.swaps, [&](const auto& wish) {
       const auto found = stored.find(wish.first);
       return (found == stored.end() ? Turn{} : found->second) != wish.second.from;
     });
-    if (stored_ == stored) return;
-    stored_ = stored;
-    ++changes_;
+    if (stored_ != stored) {
+      stored_ = stored;
+      ++changes_;
+    }
+    answered_ = asked;
   }
 
  private:
@@ -87,6 +125,8 @@ class Turns {
   Wishes wishes_;
   std::function<void()> wake_ = [] {};
   std::atomic<std::uint64_t> changes_ = 0;
+  std::uint64_t asked_ = 0;
+  std::atomic<std::uint64_t> answered_ = 0;
 };
 
 }  // namespace ranpool::node

@@ -2,6 +2,7 @@
 
 #include "protocol/ledger_messages.h"
 #include "protocol/outbox.h"
+#include "protocol/tenure_messages.h"
 
 namespace ranpool::protocol {
 
@@ -17,6 +18,11 @@ class RunOutbox {
     flush();
     run_ = run;
   }
+  /// The same, for a site.
+  void readdress(NodeId to) { outbox_.readdress(to); }
+  /// For an upper node. One of any term but 0 comes before the RunContext.
+  void set_tenure(const Tenure& tenure) { tenure_ = tenure; }
+  const Tenure& tenure() const { return tenure_; }
 
   template <typename Entry>
   void add(const Entry& entry) {
@@ -34,11 +40,14 @@ class RunOutbox {
  private:
   void make_room(std::size_t bytes) {
     if (!outbox_.fits(bytes)) flush();
-    if (empty()) outbox_.add(RunContext{run_});
+    if (!empty()) return;
+    if (tenure_.term != 0) outbox_.add(tenure_);
+    outbox_.add(RunContext{run_});
   }
 
   Outbox outbox_;
   RunId run_ = 0;
+  Tenure tenure_;
 };
 
 }  // namespace ranpool::protocol

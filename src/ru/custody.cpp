@@ -19,6 +19,19 @@ constexpr Slot kSlotsPerClearing = 32;
 constexpr Slot kFavourLasts = slot_at(millis(50));
 constexpr Nanos kMemoryRefusalLasts = millis(4);
 
+/// Of term 0 if the datagram begins with none. Nothing if it is no upper node's own, for this site.
+std::optional<Tenure> tenure_in(const node::Datagram& datagram) {
+  const node::Envelope& envelope = datagram.envelope;
+  Tenure tenure{static_cast<std::uint16_t>(envelope.to.index()), static_cast<std::uint16_t>(envelope.from.index())};
+  fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    if (type == Tenure::kType) for_each_entry<Tenure>(payload, [&](const Tenure& said) { tenure = said; });
+    return false;
+  });
+  const bool is_own = envelope.from.kind() == NodeKind::kUpper && tenure.upper == envelope.from.index() &&
+                      tenure.site == envelope.to.index() && is_plausible(tenure.first_slot);
+  return is_own ? std::optional(tenure) : std::nullopt;
+}
+
 }  // namespace
 
 Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
@@ -203,11 +216,14 @@ bool Custody::on_recorded(const Recorded& recorded) {
 }
 
 bool Custody::from_upper(const node::Datagram& datagram) {
-  if (datagram.envelope.from != NodeId::upper(context_.settings.upper_of_site(context_.self.index())))
-    return false;
-  marks_.on_upper(datagram.envelope);
+  const std::optional<Tenure> tenure = tenure_in(datagram);
+  if (!tenure) return false;
+  // With no term it may be for the clock.
+  if (!marks_.on_upper(datagram.envelope, *tenure)) return tenure->term != 0;
+  recaller_.set_upper(datagram.envelope.from);
   std::optional<RunId> named;
   const bool good = fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    if (type == Tenure::kType) return true;
     if (type == RunContext::kType)
       return for_each_entry<RunContext>(payload, [&](const RunContext& context) { named = context.run; });
     if (!named && type == Hello::kType) marks_.on_unnamed();

@@ -59,11 +59,13 @@ bool DownlinkGate::on_bit_sequence(Gathering& slot, Bytes payload) {
 
 bool DownlinkGate::answer(const node::Datagram& datagram) {
   using protocol::Aired;
-  if (datagram.envelope.from != answers_.to() || datagram.messages.empty()) return false;
+  // One that has handed the site over still asks about its last slots.
+  if (datagram.envelope.from.kind() != NodeKind::kUpper || datagram.messages.empty()) return false;
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     // One to a datagram, so that the answer is bounded too.
     if (type != protocol::AskAired::kType || payload.size() != wire_size<protocol::AskAired>()) return false;
     return protocol::for_each_entry<protocol::AskAired>(payload, [&](const protocol::AskAired& ask) {
+      answers_.readdress(datagram.envelope.from);
       missing_.on_question(ask);
       // The gate passes a slot just before it starts.
       const Slot oldest = slot_at(context_.now) + 2 - Aired::kSlots;

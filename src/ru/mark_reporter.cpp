@@ -28,7 +28,8 @@ MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& ke
       most_bytes_(static_cast<std::size_t>(context.settings.link_gbps * kSlotTime / 8 /
                                            context.settings.sites * kRepeatsShare)),
       first_user_(context.self.index() * context.settings.users_per_site()),
-      users_(context.settings.users_per_site()) {
+      users_(context.settings.users_per_site()),
+ tenure_{static_cast<std::uint16_t>(context.self.index()), static_cast<std::uint16_t>(outbox_.to().index())} {
   unechoed_.reserve(users_.size());
   leaving_.reserve(users_.size());
   start_over();
@@ -76,10 +77,23 @@ void MarkReporter::on_mark_moved(UserId user) {
   news_ = true;
 }
 
-void MarkReporter::on_upper(const node::Envelope& envelope) {
+bool MarkReporter::on_upper(const node::Envelope& envelope, const protocol::Tenure& tenure) {
+  if (tenure_.excludes(tenure)) {
+    if (tenure.term == 0 || std::exchange(corrected_, reports_) == reports_) return false;
+    protocol::Outbox answer(context_, envelope.from);
+    answer.add(tenure_);
+    answer.flush();
+    return false;
+  }
+  if (std::exchange(tenure_, tenure).term != tenure.term) {
+    outbox_.readdress(envelope.from);
+    turnover_.hand_over(tenure.first_slot);
+  }
   turnover_.on_upper(envelope);
   upper_heard_ = reports_;
-  if (std::exchange(upper_, envelope.boot) != envelope.boot) start_over();
+  if (const Boot reader = protocol::reader_of(envelope.boot, tenure.term); std::exchange(upper_, reader) != reader)
+    start_over();
+  return true;
 }
 
 bool MarkReporter::is_silent() const { return reports_ - upper_heard_ > kSilentSlots; }

@@ -19,8 +19,9 @@ class MarkReporter {
   MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, Run& run, SiteRoll& roll);
 
   void on_mark_moved(UserId user);
-  /// For any datagram from the upper node.
-  void on_upper(const node::Envelope& envelope);
+  /// For any datagram from an upper node, with the Tenure that it begins with. Returns whether that is the
+  /// site's present one. An earlier one is told so.
+  bool on_upper(const node::Envelope& envelope, const protocol::Tenure& tenure);
   /// For one that names this run.
   void on_named() { is_named_ = true; }
   /// The upper node has answered without naming the run, so it has taken another for the present one.
@@ -86,7 +87,9 @@ class MarkReporter {
   std::vector<UserId> leaving_;  ///< those whose Leave takes turns in this report
   std::int64_t unsafe_users_ = 0;
   std::size_t answered_ = 0;  ///< of those that the last sweep asked about
-  Boot upper_ = 0;
+  protocol::Tenure tenure_;
+  Boot upper_ = 0;  ///< as protocol::reader_of
+  Slot corrected_ = -1;  ///< `reports_` at the time
   bool is_named_ = false;  ///< that boot has sent this run something
   bool strays_due_ = false;
   bool news_ = false;

@@ -27,6 +27,9 @@ class Recaller {
   void tick(NodeId owner);
   /// Sends what is due, and returns when more is.
   Nanos on_time();
+  void set_upper(NodeId upper) {
+    if (upper_.to() != upper) upper_.readdress(upper);
+  }
 
  private:
   struct Transfer {

@@ -16,6 +16,8 @@ void Turnover::doubt_all() {
   informed_from_ = slot_at(kNever);
 }
 
+void Turnover::hand_over(Slot first) { last_ = {upper_, informed_from_, first}; }
+
 void Turnover::on_upper(const node::Envelope& envelope) {
   handed_in_ = slot_at(envelope.sent - context_.timing.submitted);
   upper_ = envelope.boot;
@@ -31,7 +33,7 @@ void Turnover::on_reached(const protocol::BlockId& block) {
 
 void Turnover::on_vacancy(const protocol::BlockId& first) {
   // A slot has passed the gate before the plan that is made at its start.
-  mac_.on_vacancy(first.user, first.seq, handed_in_ + context_.settings.plan_lead_slots);
+  mac_.on_vacancy(first.user, first.seq, std::max(handed_in_, last_.until - 1) + context_.settings.plan_lead_slots);
 }
 
 }  // namespace ranpool::ru

@@ -16,7 +16,9 @@ class Turnover {
 
   /// For any datagram from the upper node, before its messages.
   void on_upper(const node::Envelope& envelope);
-  /// For a new boot of the upper node, or a new run.
+  /// For a new tenure, before that. The slots before `first` may still come from the last one.
+  void hand_over(Slot first);
+  /// For a new boot of the upper node, a new tenure or a new run.
   void doubt_all();
   /// That datagram shows that the application has got to this block's user.
   void on_reached(const protocol::BlockId& block);
@@ -26,10 +28,17 @@ class Turnover {
   bool is_informed() const { return in_doubt_ == 0; }
   /// Not from an upper node that may take another user for the present one, as after a restore.
   bool may_air(const protocol::SlotContext& slot) const {
-    return slot.submitter == protocol::submitter_of(upper_) && slot.slot >= informed_from_;
+    return (slot.submitter == protocol::submitter_of(upper_) && slot.slot >= informed_from_) ||
+           (slot.submitter == protocol::submitter_of(last_.upper) && slot.slot >= last_.from && slot.slot < last_.until);
   }
 
  private:
+  struct Predecessor {
+    Boot upper = 0;
+    Slot from = slot_at(kNever);
+    Slot until = slot_at(kLongAgo);
+  };
+
   const protocol::Context& context_;
   Mac& mac_;
   UserId first_user_;
@@ -38,6 +47,7 @@ class Turnover {
   Boot upper_ = 0;
   Slot handed_in_ = slot_at(kLongAgo);  ///< at the latest, when that datagram left
   Slot informed_from_ = slot_at(kNever);
+  Predecessor last_;  ///< it hears of no new user, so none may listen before `until`
 };
 
 }  // namespace ranpool::ru

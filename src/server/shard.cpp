@@ -162,8 +162,18 @@ class Shard final : public node::Node {
         case Submission::kType:
           if (drain_.has_left()) return true;
           return for_each_entry<Submission>(payload, [&](const Submission& submission, Bytes blocks) {
-            return downlink_.on_submission(datagram, submission, blocks);
+            if (submission.site >= context_.settings.sites) return false;
+            if (releaser_.tenures().may_submit(datagram.envelope.from.index(), submission.site, submission.slot))
+              return downlink_.on_submission(datagram, submission, blocks);
+            releaser_.correct(datagram.envelope.from, submission.site);
+            return true;
           });
+        case Tenure::kType:
+          return for_each_entry<Tenure>(
+              payload, [&](const Tenure& tenure) { return store_.on_tenure(datagram.envelope.from, tenure); });
+        case Pulse::kType:
+          return for_each_entry<Pulse>(
+              payload, [&](const Pulse& pulse) { releaser_.on_pulse(datagram.envelope.from, pulse); });
         case Confirm::kType:
           return store_.on_confirms(datagram.envelope.boot, payload);
         case Receipt::kType:

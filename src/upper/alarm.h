@@ -25,6 +25,10 @@ class Alarm {
   void accept(bool is_silent);
   /// Once a slot. `silence` is the present run's, in slots, and `questions` is as for Census::tick.
   void tick(Slot silence, std::int64_t& questions);
+  /// The site goes to another node, which pages for it from now on.
+  void leave_gauges() {
+    for (Share* share : {&in_doubt_, &missing_, &behind_}) share->set(0);
+  }
 
  private:
   struct Unwitnessed {

@@ -95,6 +95,8 @@ class Sender {
   /// within 32 ms or before this node stops, or stalled in the middle of airing it, it is said anyway, and
   /// is not certain.
   virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
+  /// The site has moved to another upper node. Nothing more is said or asked of it, unless it comes back.
+  virtual void release(int /*site*/) {}
 };
 
 /// What the upper layers implement. DurableApplication does all but the downlink for you.
@@ -104,8 +106,16 @@ class Sender {
 class Application : public Sender {
  public:
   /// From now on the site's storage takes no write of an earlier claimant, and none of this one once another
-  /// has claimed it or it has been restored. A claimant that finds out throws ReplacedError.
+  /// has claimed it or it has been restored. A claimant that finds out throws ReplacedError, or says
+  /// `has_lost` if it shares its storage.
   virtual void claim(int site) = 0;
+  /// Whether every upper node's application reads and writes the same storage, with a claim for each site.
+  /// Only then do sites move between nodes. Any site may then be claimed at any time, and again, so `claim` and
+  /// `ledger` must not block. Asked at start.
+  virtual bool shares_storage() const { return false; }
+  /// Whether this one's last claim of the site is void. Asked after each `unsynced`, which must go on counting
+  /// a call that was not saved until this is true, or the site is claimed again or released, and no longer.
+  virtual bool has_lost(int /*site*/) { return false; }
   /// The site's entries, all synced, in any order. Asked after `claim`, once a slot until there is an answer.
   virtual std::optional<std::vector<Entry>> ledger(int site) = 0;
   /// How many entries a site may have, and at least 16 for each place and 1,024. Asked at start. Beyond that

@@ -20,6 +20,7 @@ class BlankSlots {
   void on_data(Slot slot, std::uint16_t carriers);
   /// Whether it was the site's answer.
   bool on_datagram(const node::Datagram& datagram);
+  bool is_waiting() const { return !unanswered_.empty(); }
   /// Once a slot.
   void tick();
   /// Tells of the unanswered slots before this one, as not certain.

@@ -57,7 +57,7 @@ class Census {
   const Ledger& ledger_;
   const Boots& boots_;
   ServerLinks& servers_;
-  std::uint64_t round_ = context_.boot;  ///< an answer may outlast the life that asked
+  std::uint64_t round_ = ledger_.reader();  ///< an answer may outlast the life that asked
   std::vector<Asked> asked_;             ///< by server; empty between rounds
   std::vector<Slot> answered_;           ///< by server: when it last did, or the questions began
   Answers answers_;

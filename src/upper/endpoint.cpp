@@ -1,13 +1,10 @@
 #include "upper/endpoint.h"
 
-#include <deque>
-
 #include "base/slot_ring.h"
 #include "protocol/clock_check.h"
-#include "upper/blank_slots.h"
-#include "upper/site_link.h"
 #include "upper/submission.h"
 #include "upper/submission_limit.h"
+#include "upper/succession.h"
 
 namespace ranpool::upper {
 namespace {
@@ -31,15 +28,13 @@ class Endpoint final : public node::Node {
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1) {
     for (const Counter gauge : {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt,
-                                Counter::ledgers_behind, Counter::ledgers_stale, Counter::sites_serving})
+                                Counter::ledgers_behind, Counter::ledgers_stale, Counter::sites_serving, Counter::sites_held, Counter::sites_covered, Counter::sites_declined})
       context_.counters.set(gauge, 0);
     context_.counters.set(Counter::awaits_turn, 1);
-    for (int site = index; site < settings.sites; site += settings.uppers) {
-      application.claim(site);
-      in_turn_.push_back(site);
-      blanks_.emplace_back(context_, site, application);
+    if (application.shares_storage()) succession_.emplace(shared_, map_, seats_);
+    for (int site = index; !succession_ && site < settings.sites; site += settings.uppers) {
+      seats_.try_emplace(site, shared_, site, map_.pair(site)).first->second.claim(0);
     }
-    sites_.resize(in_turn_.size());
     read_ledgers();
   }
 
@@ -61,66 +56,82 @@ class Endpoint final : public node::Node {
       if (is_serving_) submit_all(slot);
       calls_.look();
       if (!is_serving_) return;
-      for (const auto& site : sites_) site->follow_syncs();
+      if (succession_) succession_->drop_lost();
+      for (auto& [site, seat] : seats_) {
+        if (SiteLink* link = seat.serving()) link->follow_syncs();
+      }
       servers_.flush();
     });
     return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
-      if (is_stale_ || !read_ledgers()) return;
-      take_turns();
+      if (is_stale_) return;
+      succession_ ? take_sites() : take_turns();
       if (is_serving_) tick();
     }));
   }
 
   void on_stop() override {
-    for (BlankSlots& blanks : blanks_) blanks.stop_waiting(slot_at(kNever));
+    for (auto& [site, seat] : seats_) seat.blanks().stop_waiting(slot_at(kNever));
   }
 
  private:
   SiteLink* find(int site) {
-    const Settings& settings = context_.settings;
-    const bool ours =
-        site >= 0 && site < settings.sites && settings.upper_of_site(site) == context_.self.index();
-    return ours ? sites_[site / settings.uppers].get() : nullptr;
+    const auto seat = seats_.find(site);
+    return seat == seats_.end() ? nullptr : seat->second.serving();
   }
-  BlankSlots& blanks_of(int site) { return blanks_[site / context_.settings.uppers]; }
+  /// Whether a peer may rightly take this node for the site's, though it does not serve it.
+  bool may_have_had(int site) const { return succession_ && site >= 0 && site < context_.settings.sites; }
 
   /// Returns whether it has them all.
   bool read_ledgers() {
-    for (std::size_t index = 0; index < sites_.size() && !is_serving_; ++index) {
-      if (sites_[index]) continue;
-      const int site = in_turn_[index];
-      if (const std::optional<std::vector<Entry>> entries = application_.ledger(site)) {
-        sites_[index] = std::make_unique<SiteLink>(SiteLink::Shared{context_, calls_, servers_, boots_}, site,
-                                                   map_.pair(site), *entries);
-      }
-    }
-    return is_serving_ || std::count(sites_.begin(), sites_.end(), nullptr) == 0;
+    bool has_all = true;
+    for (auto& [site, seat] : seats_) has_all &= seat.link() != nullptr || seat.read_ledger();
+    return has_all;
   }
 
   // Blocks come to whoever has the address, and this start may have been replaced. So it reads and says
-  // nothing until the store has shown that its ledgers are the latest, and outranks another start only by
-  // showing that again.
+  // nothing until the store has shown that its ledgers are the latest.
   void take_turns() {
-    if (rival_ == 0 && context_.incarnations.rival() != 0) {
-      rival_ = context_.incarnations.rival();
-      for (const auto& site : sites_) site->turn().renew();
-    }
+    if (!read_ledgers()) return;
+    challenge_rival();
     std::int64_t stale = 0;
     bool has_all = true;
-    bool is_taking = false;
-    for (const auto& site : sites_) {
-      site->follow_store();
-      stale += site->turn().is_stale() ? 1 : 0;
-      has_all &= site->turn().has_turn();
-      is_taking |= site->turn().is_taking();
+    for (auto& [site, seat] : seats_) {
+      seat.link()->follow_store();
+      stale += seat.link()->turn().is_stale() ? 1 : 0;
+      has_all &= seat.link()->turn().has_turn();
     }
+    for (auto& [site, seat] : seats_) {
+      if (has_all && !is_serving_) seat.serve(slot_at(kLongAgo));
+    }
+    settle(has_all, stale);
+  }
+
+  void take_sites() {
+    challenge_rival();
+    succession_->tick();
+    settle(succession_->has_read_store(), succession_->stale());
+  }
+
+  // It outranks another start only by showing again that its ledgers are the latest.
+  void challenge_rival() {
+    if (rival_ != 0 || context_.incarnations.rival() == 0) return;
+    rival_ = context_.incarnations.rival();
+    for (auto& [site, seat] : seats_) {
+      if (seat.link() != nullptr) seat.link()->turn().renew();
+    }
+  }
+
+  void settle(bool may_serve, std::int64_t stale) {
     is_stale_ = stale > 0;
-    is_serving_ = has_all && !is_stale_;
+    is_serving_ = may_serve && !is_stale_;
     context_.counters.set(Counter::awaits_turn, is_serving_ ? 0 : 1);
+    const auto is_taking = [](const auto& entry) {
+      return entry.second.link() != nullptr && entry.second.link()->turn().is_taking();
+    };
     if (is_stale_) {
       context_.counters.set(Counter::ledgers_stale, stale);
       context_.count(Counter::replaced);
-    } else if (rival_ != 0 && !is_taking) {
+    } else if (rival_ != 0 && std::ranges::none_of(seats_, is_taking)) {
       context_.incarnations.prevail_over(std::exchange(rival_, 0));
     }
   }
@@ -128,18 +139,30 @@ class Endpoint final : public node::Node {
   void tick() {
     questions_ = std::min(questions_ + kQuestionsPerSlot, kQuestionsPerSlot);
     boots_.tick();
+    links_.clear();
+    for (auto& [site, seat] : seats_) {
+      if (seat.serving() != nullptr) links_.push_back(seat.serving());
+    }
     ++first_site_;
-    for (std::size_t turn = 0; turn < sites_.size(); ++turn)
-      sites_[(first_site_ + turn) % sites_.size()]->tick(questions_);
-    context_.counters.set(Counter::sites_serving, std::ranges::count_if(sites_, &SiteLink::is_serving));
-    for (BlankSlots& blanks : blanks_) blanks.tick();
+    for (std::size_t turn = 0; turn < links_.size(); ++turn)
+      links_[(first_site_ + turn) % links_.size()]->tick(questions_);
+    context_.counters.set(Counter::sites_held, std::ssize(links_));
+    context_.counters.set(Counter::sites_serving, std::ranges::count_if(links_, &SiteLink::is_serving));
+    for (auto& [site, seat] : seats_) seat.blanks().tick();
     clock_.tick();
+  }
+
+  bool on_followed(Bytes payload, std::optional<int> by_site = {}) {
+    return for_each_entry<Tenure>(payload, [&](const Tenure& tenure) {
+      return by_site.value_or(tenure.site) == tenure.site && succession_ && succession_->on_followed(tenure);
+    });
   }
 
   bool on_releases(NodeId server, Bytes payload) {
     return for_each_entry<Release>(payload, [&](const Release& release, Bytes block) {
-      SiteLink* site = find(context_.settings.site_of_user(release.block.user));
-      return site != nullptr && site->on_release(server, release, block);
+      const int index = context_.settings.site_of_user(release.block.user);
+      SiteLink* site = find(index);
+      return site != nullptr ? site->on_release(server, release, block) : may_have_had(index);
     });
   }
 
@@ -172,7 +195,13 @@ class Endpoint final : public node::Node {
         case Holding::kType:
           return for_each_entry<Holding>(payload, [&](const Holding& holding, Bytes entries) {
             SiteLink* site = find(holding.site);
-            return site != nullptr && site->census().on_holding(datagram.envelope, holding, entries);
+            return site != nullptr ? site->census().on_holding(datagram.envelope, holding, entries) : may_have_had(holding.site);
+          });
+        case Tenure::kType:
+          return on_followed(payload);
+        case Present::kType:
+          return for_each_entry<Present>(payload, [&](const Present& /*present*/, Bytes uppers) {
+            return !succession_ || succession_->attendance().on_present(server, uppers);
           });
         default:
           return type == Release::kType && on_releases(server, payload);
@@ -182,16 +211,26 @@ class Endpoint final : public node::Node {
 
   bool from_site(const node::Datagram& datagram) {
     const NodeId from = datagram.envelope.from;
-    SiteLink* site = from.kind() == NodeKind::kSite ? find(from.index()) : nullptr;
-    if (site == nullptr) return false;
-    return blanks_of(site->index()).on_datagram(datagram) || site->on_datagram(datagram) ||
-           clock_.on_datagram(datagram);
+    if (from.kind() != NodeKind::kSite) return false;
+    const auto seat = seats_.find(from.index());
+    SiteLink* site = find(from.index());
+    if (site == nullptr && !may_have_had(from.index())) return false;
+    return (seat != seats_.end() && seat->second.blanks().on_datagram(datagram)) ||
+           (site != nullptr && site->on_datagram(datagram)) || clock_.on_datagram(datagram) ||
+           fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+             return type == Tenure::kType ? on_followed(payload, from.index()) : site == nullptr;
+           });
   }
 
   void submit_all(Slot slot) {
-    for (const auto& site : sites_) limit_.on_site(slot, site->pair());
-    std::ranges::sort(in_turn_, [&](int site, int other) { return limit_.goes_before(site, other); });
-    for (const int site : in_turn_) submit(*find(site), slot);
+    in_turn_.clear();
+    for (auto& [site, seat] : seats_) {
+      if (!seat.sends(slot)) continue;
+      limit_.on_site(slot, seat.pair());
+      in_turn_.push_back(&seat);
+    }
+    std::ranges::sort(in_turn_, [&](int site, int other) { return limit_.goes_before(site, other); }, &Seat::index);
+    for (Seat* seat : in_turn_) submit(*seat, slot);
   }
 
   Bytes pack(CarrierId carrier, Slot slot, SubmissionWriter& writer) {
@@ -205,7 +244,7 @@ class Endpoint final : public node::Node {
     return bytes;
   }
 
-  void submit(const SiteLink& site, Slot slot) {
+  void submit(Seat& site, Slot slot) {
     const int count = context_.settings.carriers_per_site;
     const int index = site.index();
     const Pair pair = site.pair();
@@ -231,7 +270,7 @@ class Endpoint final : public node::Node {
       }
     }
     limit_.on_submitted(index, bytes);
-    blanks_of(index).on_data(slot, with_data);
+    site.blanks().on_data(slot, with_data);
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
       if (carriers[submission.eaxc].empty()) continue;
@@ -246,9 +285,11 @@ class Endpoint final : public node::Node {
   ServerLinks servers_;
   Calls calls_{context_, application_};
   Boots boots_{context_};
-  std::vector<std::unique_ptr<SiteLink>> sites_;  ///< null until its ledger is read
-  std::vector<int> in_turn_;       ///< their numbers, in the order in which their downlink goes
-  std::deque<BlankSlots> blanks_;  ///< by site
+  SiteLink::Shared shared_{context_, calls_, servers_, boots_};
+  Seats seats_;
+  std::optional<Succession> succession_;  ///< without one, it has the sites that are dealt to it
+  std::vector<Seat*> in_turn_;            ///< in the order in which this slot's downlink goes
+  std::vector<SiteLink*> links_;          ///< that serve in this slot
   ClockCheck clock_;
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};

@@ -9,7 +9,7 @@
 /// The upper layers' end of the pool: uplink blocks in order and exactly once, and downlink slots in.
 namespace ranpool::upper {
 
-/// The endpoint for the sites that are dealt to upper node `index`. The arguments outlive it.
+/// The endpoint of upper node `index`. The arguments outlive it.
 std::unique_ptr<node::Node> make_endpoint(const protocol::Settings& settings, int index, node::Host& host,
                                           Application& application);
 

@@ -5,16 +5,18 @@
 #include <set>
 
 #include "base/error.h"
+#include "protocol/tenure_messages.h"
 
 namespace ranpool::upper {
 
 using Kind = Span::Kind;
 using protocol::PlantedBug;
 
-Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries)
+Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries, node::Term term)
     : context_(context),
       calls_(calls),
       site_(site),
+      reader_(protocol::reader_of(context.boot, term)),
       first_user_(site * context.settings.users_per_site()),
       most_entries_(calls.application().most_entries()),
       head_{.epoch = context.settings.epoch},

@@ -15,9 +15,11 @@ namespace ranpool::upper {
 class Ledger {
  public:
   /// The first two outlive it. Throws InputError if an entry is damaged, or of another pool.
-  Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries);
+  Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries, node::Term term = 0);
 
   int site() const { return site_; }
+  /// Tells this reading of it from any other, as protocol::reader_of.
+  Boot reader() const { return reader_; }
   UserId first_user() const { return first_user_; }
   UserId end_user() const { return first_user_ + static_cast<UserId>(places_.size()); }
   bool has_place(UserId user) const { return user - first_user_ < places_.size(); }
@@ -122,6 +124,7 @@ class Ledger {
   protocol::Context& context_;
   Calls& calls_;
   int site_;
+  Boot reader_;
   UserId first_user_;
   std::size_t most_entries_;
   Head head_;

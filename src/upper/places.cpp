@@ -36,6 +36,12 @@ Places::Places(protocol::Context& context, Calls& calls, Ledger& ledger, Handing
   }
 }
 
+void Places::leave_gauges() {
+  for (Place& its : places_) {
+    for (auto& [generation, stream] : its.streams) stream.leave_gauges();
+  }
+}
+
 Stream* Places::find(Name name) {
   auto& streams = place(name.first).streams;
   const auto found = streams.find(name.second);

@@ -40,6 +40,8 @@ class Places {
   bool has_all_marked() const;
   bool has_users() const;
   bool has_orphans() const;
+  /// Before it is destroyed in a node that runs on.
+  void leave_gauges();
 
   /// Whether a stream waits for the servers' answers.
   bool has_doubts() const { return !doubts_.empty(); }

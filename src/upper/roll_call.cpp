@@ -51,7 +51,7 @@ void RollCall::on_run(bool is_clean) {
 
 void RollCall::on_echo(const protocol::RollEcho& echo, bool are_earlier_settled,
                        protocol::RunOutbox& outbox) {
-  const bool is_ours = echo.upper == context_.boot;
+  const bool is_ours = echo.upper == ledger_.reader();
   if (const auto closed = unsaved_.find(echo.closed);
       is_ours && are_earlier_settled && closed != unsaved_.end()) {
     std::vector<BootTag> roll = std::move(closed->second);

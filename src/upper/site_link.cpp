@@ -19,15 +19,34 @@ constexpr Slot kServersPatience = slot_at(millis(15));
 
 }  // namespace
 
-SiteLink::SiteLink(const Shared& shared, int site, Pair pair, std::span<const Entry> entries)
+SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, std::span<const Entry> entries)
     : context_(shared.context),
       calls_(shared.calls),
       servers_(shared.servers),
       boots_(shared.boots),
       duty_(context_.host.duty(NodeId::site(site))),
       outbox_(context_, NodeId::site(site)),
-      ledger_(context_, calls_, site, entries),
+      ledger_(context_, calls_, site, entries, term),
+      turn_(context_, calls_, ledger_, term),
       notice_{slot_at(kLongAgo), pair} {}
+
+void SiteLink::begin(const Tenure& tenure) {
+  outbox_.set_tenure(tenure);
+  heard_ = began_ = boots_.now();
+  if (tenure.term != 0 && !is_out()) greet(false);
+}
+
+void SiteLink::leave_gauges() {
+  alarm_.leave_gauges();
+  places_.leave_gauges();
+}
+
+void SiteLink::greet(bool asks_for_run) {
+  Outbox plain(context_, outbox_.to());
+  if (outbox_.tenure().term != 0) plain.add(outbox_.tenure());
+  if (asks_for_run) plain.add(Hello{true});
+  plain.flush();
+}
 
 bool SiteLink::on_release(NodeId server, const Release& release, Bytes block) {
   if (!is_own(release.block.block()) || (release.other_holder && !context_.is_server(release.other_holder)))
@@ -113,7 +132,7 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
       return each.operator()<Gone>(has_own_block, [&](const Gone& gone) { places_.on_gone(gone); });
     case Seal::kType:
       return for_each_entry<Seal>(payload, [&](const Seal& seal) {
-        if (seal.upper == context_.boot) on_seal();
+        if (seal.upper == ledger_.reader()) on_seal();
       });
     default:
       return false;
@@ -127,17 +146,14 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
     return false;
   // It was removed before it served, and must ask for its users again.
   if (reading.run == run() && !is_present() && notice.phase != Phase::kServing) outbox_.set_run(0);
-  if (reading.run != run() && reading.start && reading.start->upper == context_.boot)
+  if (reading.run != run() && reading.start && reading.start->upper == ledger_.reader())
     on_start(reading.run, *reading.start, notice.phase);
   if (reading.run != run()) {
     // It must learn this life's boot.
-    if (std::exchange(greeted_, boots_.now()) == boots_.now()) return true;
-    Outbox plain(context_, outbox_.to());
-    plain.add(Hello{true});
-    plain.flush();
+    if (std::exchange(greeted_, boots_.now()) != boots_.now()) greet(true);
     return true;
   }
-  owes_answer_ = true;
+  owes_answer_ = has_heard_ = true;
   if (notice.slot <= notice_.slot) return true;
   notice_ = notice;
   heard_ = boots_.now();
@@ -172,7 +188,7 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   if (is_sealed(run) && this->run() != 0 && silence() < kSilentSlots) return;
   if (phase != Phase::kServing && !is_known &&
       (is_out() ||
-       (boots_.now() < kServersPatience && (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
+       (boots_.now() < began_ + kServersPatience && (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
     return;
   outbox_.set_run(run);
   // The last one's clock may have been ahead.
@@ -261,6 +277,10 @@ void SiteLink::tick(std::int64_t& questions) {
   const Slot turn = boots_.now() + index() / context_.settings.uppers;
   if (turn % kWantSlots == 0) places_.want_missing(outbox_);
   if (turn % kEchoSlots != 0) return;
+  // A site that starts reports to the node that it is dealt to. A spare may have no address.
+  if (outbox_.tenure().term != 0 && (!has_heard_ || silence() > kWantSlots) &&
+      (!is_out() || boots_.members().of(outbox_.to()).since > 0))
+    greet(false);
   places_.tell_safe(outbox_);
   // Even with nothing to echo, the site must know that it is heard.
   if (std::exchange(owes_answer_, false) && outbox_.empty()) outbox_.add(Hello{true});

@@ -19,11 +19,16 @@ class SiteLink {
   };
 
   /// What `shared` names outlives it.
-  SiteLink(const Shared& shared, int site, protocol::Pair pair, std::span<const Entry> entries);
+  SiteLink(const Shared& shared, int site, node::Term term, protocol::Pair pair, std::span<const Entry> entries);
+  /// Before it is given a datagram or a `tick`.
+  void begin(const protocol::Tenure& tenure);
+  /// Before it is destroyed in a node that runs on.
+  void leave_gauges();
 
   int index() const { return ledger_.site(); }
   protocol::Pair pair() const { return notice_.pair; }
-  bool is_leaving() const { return duty_.is_leaving(); }
+  /// Whether the site has said which run and pair it has.
+  bool has_heard() const { return has_heard_; }
   /// The run that this life has heard last, or 0.
   RunId run() const { return outbox_.run(); }
   /// Whether the site is heard, and has yet to seal its run.
@@ -61,6 +66,8 @@ class SiteLink {
   bool is_sealed(RunId id) const { return ledger_.run(id) != nullptr && ledger_.run(id)->is_sealed; }
   bool is_out() const { return boots_.members().of(outbox_.to()).is_out; }
   Slot silence() const { return boots_.now() - heard_; }
+  /// In a datagram that names no run.
+  void greet(bool asks_for_run);
   void watch_removal();
 
   protocol::Context& context_;
@@ -70,7 +77,7 @@ class SiteLink {
   node::Duty& duty_;
   protocol::RunOutbox outbox_;
   Ledger ledger_;
-  TurnTaker turn_{context_, calls_, ledger_};
+  TurnTaker turn_;
   RollCall roll_{context_, calls_, ledger_, boots_};
   Census census_{context_, ledger_, boots_, servers_};
   Handing handing_{context_, calls_, ledger_, servers_};
@@ -81,9 +88,11 @@ class SiteLink {
   Calls::Number recorded_by_ = 0;  ///< the run, or its seal
   Slot heard_ = 0;                 ///< as Boots::now: the present run
   Slot recorded_at_ = slot_at(kLongAgo);
+  Slot began_ = 0;
   Slot greeted_ = -1;
   Slot removed_slots_ = 0;
   bool owes_answer_ = false;
+  bool has_heard_ = false;
 };
 
 }  // namespace ranpool::upper

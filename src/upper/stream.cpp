@@ -22,6 +22,11 @@ Stream::~Stream() {
   waiting_.clear_and_dispose([&](Waiting* waiting) { handing_.context().arena.destroy(waiting); });
 }
 
+void Stream::leave_gauges() {
+  while (!waiting_.empty()) forget(*waiting_.begin());
+  if (is_orphan_ && !has_ended()) handing_.context().count(Counter::orphaned_users, -1);
+}
+
 bool Stream::is_marked(const protocol::CopyId& id) const {
   return std::ranges::any_of(marks_,
                              [&](const Marked& marked) {

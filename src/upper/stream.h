@@ -14,6 +14,8 @@ class Stream {
   /// `handing` outlives it.
   Stream(Handing& handing, UserId user, const Ledger::Standing& standing);
   ~Stream();
+  /// Before it is destroyed in a node that runs on.
+  void leave_gauges();
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
 

@@ -24,14 +24,18 @@ class SubmissionLimit {
             std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
             settings.servers / (2 * settings.sites)),
         port_(protocol::PortShares(settings).upper_submissions),
-        carriers_part_(port_ / ((settings.sites + settings.uppers - 1) / settings.uppers) /
-                       settings.carriers_per_site),
+        sites_dealt_((settings.sites + settings.uppers - 1) / settings.uppers),
+        carriers_per_site_(settings.carriers_per_site),
         servers_(settings.servers),
         lately_(settings.sites) {}
 
   /// Once for each site and slot, before `admits`.
   void on_site(Slot slot, protocol::Pair pair) {
-    if (std::exchange(slot_, slot) != slot) port_left_ = std::min(port_left_, port_ / 2) + port_;
+    if (std::exchange(slot_, slot) != slot) {
+      port_left_ = std::min(port_left_, port_ / 2) + port_;
+      sites_ = 0;
+    }
+    ++sites_;
     for (const NodeId id : {pair.owner, pair.standby}) {
       Server& server = servers_[id.index()];
       if (server.slot != slot) server = {slot, 0, std::min(server.left, server.brought / 2)};
@@ -51,7 +55,7 @@ class SubmissionLimit {
     Server& owner = servers_[pair.owner.index()];
     Server& standby = servers_[pair.standby.index()];
     const auto both_copies = static_cast<std::int64_t>(2 * bytes);
-    if (std::min(owner.left, standby.left) <= 0 || (port_left_ <= 0 && both_copies > carriers_part_))
+    if (std::min(owner.left, standby.left) <= 0 || (port_left_ <= 0 && both_copies > port_ / std::max(sites_, sites_dealt_) / carriers_per_site_))
       return false;
     port_left_ -= both_copies;
     owner.left -= static_cast<std::int64_t>(bytes);
@@ -73,7 +77,9 @@ class SubmissionLimit {
 
   std::int64_t part_;
   std::int64_t port_;
-  std::int64_t carriers_part_;
+  int sites_dealt_;
+  int carriers_per_site_;
+  int sites_ = 0;  ///< in this slot
   std::int64_t port_left_ = 0;
   Slot slot_ = slot_at(kLongAgo);
   std::vector<Server> servers_;

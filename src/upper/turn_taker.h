@@ -9,10 +9,11 @@ namespace ranpool::upper {
 /// neither value.
 class TurnTaker {
  public:
-  /// The arguments outlive it.
-  TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger)
-      : context_(context), calls_(calls), ledger_(ledger), inherited_(ledger.head().next_turn) {}
+  /// The first three outlive it.
+  TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, node::Term term);
 
+  /// Whether the ledger has the store's value, or the store has gone back.
+  bool is_latest(const node::Turn& stored) const;
   /// Whether this life has taken one.
   bool has_turn() const { return has_turn_; }
   /// Another ledger has. It lasts.
@@ -33,6 +34,9 @@ class TurnTaker {
   Calls& calls_;
   Ledger& ledger_;
   std::uint64_t inherited_;  ///< the last life's swap may reach the store after this one has read it
+  node::Holder holder_;
+  /// A claim may come late. What the store had before it must not take the place of a later turn's value.
+  std::uint64_t awaited_read_ = 0;
   std::uint64_t changes_ = 0;
   std::uint64_t drawn_ = 0;
   Step step_ = Step::kIdle;

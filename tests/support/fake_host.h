@@ -111,6 +111,7 @@ class Host final : public node::Host, private history::Recorder {
   void record(const history::Ending& /*event*/) override {}
   void record(const history::Submit& /*event*/) override {}
   void record(const history::Air& /*event*/) override {}
+  void record(const history::Served& /*event*/) override {}
   void record(const history::Asked& /*event*/) override {}
   void record(const history::Acknowledge& /*event*/) override {}
   void record(const history::Report& /*event*/) override {}

@@ -52,24 +52,25 @@ DeliveryLog::State::State(const protocol::Settings& settings, int upper, Survivi
       cursors(layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)),
       synced(layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)) {}
 
-DeliveryLog::DeliveryLog(const protocol::Settings& settings, int upper, const State& state,
+DeliveryLog::DeliveryLog(const protocol::Settings& settings, const State& state,
                          history::Recorder& history)
     : settings_(settings),
       totals_(state.totals.front()),
       history_(history),
       log_(state.log.front(), history),
-      sites_(sites_of_upper(settings, upper)),
-      passed_(sites_.size() * settings.users_per_site()) {
+      sites_(settings.sites) {
   totals_.published = totals_.delivered;
 }
 
 Seq& DeliveryLog::passed(UserId place) {
   const int users = settings_.users_per_site();
-  return passed_.at(settings_.site_of_user(place) / settings_.uppers * users + place % users);
+  std::vector<Seq>& passed = sites_.at(settings_.site_of_user(place)).passed;
+  passed.resize(users);
+  return passed[place % users];
 }
 
 history::LedgerDigest DeliveryLog::apply(const upper::Entry& entry) {
-  Site& site = sites_.at(entry.site / settings_.uppers);
+  Site& site = sites_.at(entry.site);
   if (entry.key >= site.by_key.size()) site.by_key.resize(entry.key + std::size_t{1});
   const std::uint64_t digest = entry.is_empty() ? 0 : mix(entry.key, history::digest(entry.value));
   return site.digest ^= std::exchange(site.by_key[entry.key], digest) ^ digest;
@@ -81,19 +82,22 @@ history::LedgerDigest DeliveryLog::apply(const upper::Entry& entry, Nanos now) {
 }
 
 void DeliveryLog::found(int site, std::span<const upper::Entry> entries) {
-  sites_.at(site / settings_.uppers) = {.imported = imported_cursors(site, entries)};
+  sites_.at(site) = {.imported = imported_cursors(site, entries)};
   for (upper::Entry entry : entries) {
     // The endpoint refuses a ledger with another site's entry, and says so.
     entry.site = site;
     if (entry.key < kMostKeys) apply(entry);
   }
   found_.push_back(site);
+  // A later date could put it after the claim of a node that takes the site while this one is paused.
+  if (now_) record_found(*now_);
 }
 
 void DeliveryLog::record_found(Nanos now) {
+  now_ = now;
   for (const int site : found_) {
     history_.record(
-        history::Noted{static_cast<std::uint16_t>(site), now, true, sites_[site / settings_.uppers].digest});
+        history::Noted{static_cast<std::uint16_t>(site), now, true, sites_[site].digest});
     record_imported(site, now);
   }
   found_.clear();
@@ -101,7 +105,7 @@ void DeliveryLog::record_found(Nanos now) {
 
 // The earlier release's history has no ledger to go back to, so this is said as that release said it.
 void DeliveryLog::record_imported(int site, Nanos now) {
-  auto imported = std::exchange(sites_[site / settings_.uppers].imported, std::nullopt);
+  auto imported = std::exchange(sites_[site].imported, std::nullopt);
   if (!imported) return;
   for (int index = 0; index < settings_.users_per_site(); ++index) {
     const auto place = static_cast<UserId>(site * settings_.users_per_site() + index);

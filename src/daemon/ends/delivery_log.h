@@ -33,14 +33,14 @@ class DeliveryLog {
   };
 
   /// The arguments outlive it. This life must not have recorded anything yet.
-  DeliveryLog(const protocol::Settings& settings, int upper, const State& state, history::Recorder& history);
+  DeliveryLog(const protocol::Settings& settings, const State& state, history::Recorder& history);
 
   /// What is edited through it is committed by the next call that is recorded.
   UndoLog& undo_log() { return log_; }
 
-  /// This life starts from this ledger.
+  /// This life goes on from this ledger.
   void found(int site, std::span<const upper::Entry> entries);
-  /// `found` has no time to date it by. The calls below do this first.
+  /// Before the first call, `found` has no time to date it by. The calls below do this first.
   void record_found(Nanos now);
 
   void deliver(const upper::Block& block, bool in_doubt, const upper::Entry& entry, Nanos now);
@@ -55,6 +55,7 @@ class DeliveryLog {
     std::vector<std::uint64_t> by_key = {};
     /// By place, and only if nothing has been added to the ledger since its import.
     std::optional<std::map<UserId, std::set<Seq>>> imported = {};
+    std::vector<Seq> passed = {};  ///< by place
   };
 
   history::LedgerDigest apply(const upper::Entry& entry);
@@ -68,7 +69,7 @@ class DeliveryLog {
   UndoLog log_;
   std::vector<Site> sites_;
   std::vector<int> found_;
-  std::vector<Seq> passed_;  ///< by place
+  std::optional<Nanos> now_;  ///< of the last call
 };
 
 /// What outlives an upper node's crashes.

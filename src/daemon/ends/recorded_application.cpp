@@ -29,7 +29,7 @@ RecordedApplication::RecordedApplication(const config::Deployment& deployment, i
       history_(history),
       outside_(outside),
       state_(deployment.settings, upper, SurvivingLayout(surviving)),
-      log_(deployment.settings, upper, state_.log, history_),
+      log_(deployment.settings, state_.log, history_),
       first_slot_(state_.next_slot.front()),
       sees_every_life_(sees_every_life),
       has_begun_(surviving[state_.size]) {
@@ -39,7 +39,7 @@ RecordedApplication::RecordedApplication(const config::Deployment& deployment, i
 std::optional<std::vector<upper::Entry>> RecordedApplication::ledger(int site) {
   std::optional<std::vector<upper::Entry>> entries = outside_.ledger(site);
   if (!entries) return entries;
-  if (sees_every_life_ && has_begun_ == 0 && !entries->empty())
+  if (sees_every_life_ && has_begun_ == 0 && !entries->empty() && !shares_storage())
     throw InputError("the application's storage is from another run: this one has given it nothing yet");
   has_begun_ = 1;
   log_.found(site, *entries);
@@ -92,6 +92,7 @@ std::size_t RecordedApplication::unsynced(Nanos now) {
 
 std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId carrier, Slot slot) {
   if (!state_.begin_slot(first_slot_, slot, deployment_.duration)) return {};
+  if (shares_storage()) served_.on_asked(deployment_.settings.site_of_carrier(carrier), slot);
   if (std::exchange(asked_, slot) != slot) history_.record(history::Asked{slot});
   const protocol::Settings& settings = deployment_.settings;
   if (!settings.carries(carrier, Direction::kDownlink, slot) &&

@@ -2,6 +2,7 @@
 
 #include "config/deployment.h"
 #include "daemon/ends/delivery_log.h"
+#include "daemon/ends/served_log.h"
 #include "phy/pdsch_digest.h"
 #include "upper/application.h"
 
@@ -19,6 +20,9 @@ class RecordedApplication final : public upper::Application {
                       MutableBytes surviving, upper::Application& outside, bool sees_every_life = false);
 
   void claim(int site) override { outside_.claim(site); }
+  bool shares_storage() const override { return outside_.shares_storage(); }
+  bool has_lost(int site) override { return outside_.has_lost(site); }
+  void release(int site) override { outside_.release(site); }
   std::optional<std::vector<upper::Entry>> ledger(int site) override;
   std::size_t most_entries() const override { return outside_.most_entries(); }
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
@@ -48,6 +52,7 @@ class RecordedApplication final : public upper::Application {
   upper::Application& outside_;
   UpperState state_;
   DeliveryLog log_;
+  ServedLog served_{history_};
   Slot first_slot_;
   std::optional<Slot> asked_;
   bool sees_every_life_;

@@ -45,7 +45,7 @@ ReferenceApplication::ReferenceApplication(const Scenario& scenario, int upper, 
       state_(scenario.settings, upper, SurvivingLayout(surviving)),
       memory_(scenario.settings, upper, SurvivingLayout(surviving)),
       head_(memory_.head.front()),
-      log_(scenario.settings, upper, state_.log, history),
+      log_(scenario.settings, state_.log, history),
       first_slot_(state_.next_slot.front()),
       downlink_(scenario, upper, history) {}
 

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "daemon/ends/delivery_log.h"
 #include "daemon/ends/submit_record.h"
 #include "history/digest.h"
 #include "rig/application/real_pdsch.h"
@@ -17,37 +16,44 @@ DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Rec
     : scenario_(scenario),
       history_(history),
       log_(log_state_, history),
-      backlogs_(daemon::sites_of_upper(scenario.settings, upper) * scenario.settings.users_per_site()),
+      loads_(site_loads(scenario, Direction::kDownlink)),
+      sites_(scenario.settings.sites),
       bytes_(scenario.settings.prbs * scenario.settings.dl_layers * nr::kDataElementsPerPrb) {
   const protocol::Settings& settings = scenario.settings;
-  const std::vector<double> loads = site_loads(scenario, Direction::kDownlink);
-  const std::size_t users = settings.users_per_carrier;
   blocks_.reserve(settings.prbs);
   if (scenario.traffic.whole_pdsch_share > 0) {
     pdschs_.reserve(settings.prbs);
     encoder_.emplace(settings.phy);
   }
-  demands_.reserve(backlogs_.size() / users);
-  for (int index = upper; index < settings.sites; index += settings.uppers) {
-    sites_.push_back({{scenario, index}, {scenario, index, Direction::kDownlink, loads}});
-    for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
-      demands_.emplace_back(scenario, sites_.back().model.of(carrier), sites_.back().channel,
-                            index * settings.carriers_per_site + carrier, 0,
-                            std::span(backlogs_).subspan(demands_.size() * users, users), log_);
-    }
-  }
+  for (int index = upper; index < settings.sites; index += settings.uppers) site_at(index);
   history_.record(history::Asked{asked_});
+}
+
+DownlinkSource::Site& DownlinkSource::site_at(int index) {
+  if (sites_[index]) return *sites_[index];
+  // NOLINTNEXTLINE(modernize-make-unique): an aggregate
+  sites_[index].reset(new Site{{scenario_, index}, {scenario_, index, Direction::kDownlink, loads_}});
+  Site& site = *sites_[index];
+  const protocol::Settings& settings = scenario_.settings;
+  const std::size_t users = settings.users_per_carrier;
+  site.backlogs.resize(settings.users_per_site());
+  site.demands.reserve(settings.carriers_per_site);
+  for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
+    site.demands.emplace_back(scenario_, site.model.of(carrier), site.channel,
+                              index * settings.carriers_per_site + carrier, 0,
+                              std::span(site.backlogs).subspan(carrier * users, users), log_);
+  }
+  return site;
 }
 
 std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, Slot slot) {
   const protocol::Settings& settings = scenario_.settings;
-  if (asked_ == history::Asked::kFromNowOn) {
-    for (ModelDemand& demand : demands_) demand.skip_to(slot);
+  Site& site = site_at(settings.site_of_carrier(carrier));
+  if (!std::exchange(site.has_begun, true)) {
+    for (ModelDemand& demand : site.demands) demand.skip_to(slot);
   }
   if (std::exchange(asked_, slot) != slot) history_.record(history::Asked{slot});
-  const int site = settings.site_of_carrier(carrier);
-  ModelDemand& demand =
-      demands_[site / settings.uppers * settings.carriers_per_site + carrier % settings.carriers_per_site];
+  ModelDemand& demand = site.demands[carrier % settings.carriers_per_site];
   demand.advance(slot);
   if (!settings.carries(carrier, Direction::kDownlink, slot)) return {};
   blocks_.clear();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <memory>
 
 #include "phy/pdsch_digest.h"
 #include "rig/traffic/model_demand.h"
@@ -8,7 +8,7 @@
 
 namespace ranpool::rig {
 
-/// The traffic model's downlink blocks for one upper node's sites. Data that waits is lost with the node.
+/// The traffic model's downlink blocks for the sites that one upper node has. Data that waits is lost with the node.
 class DownlinkSource final : private Grid {
  public:
   /// The arguments outlive it.
@@ -23,8 +23,13 @@ class DownlinkSource final : private Grid {
   struct Site {
     Channel channel;
     SiteTraffic model;
+    std::vector<ModelDemand::Backlog> backlogs = {};
+    std::vector<ModelDemand> demands = {};  ///< by carrier
+    bool has_begun = false;
   };
 
+  /// Made when it is first needed.
+  Site& site_at(int index);
   int free_prbs() const override;
   // A demand offers each user once a slot.
   bool accepts(UserId /*user*/) const override { return true; }
@@ -36,9 +41,8 @@ class DownlinkSource final : private Grid {
   history::Recorder& history_;
   UndoLog::State log_state_{};
   UndoLog log_;
-  std::vector<ModelDemand::Backlog> backlogs_;
-  std::deque<Site> sites_;
-  std::vector<ModelDemand> demands_;
+  std::vector<double> loads_;
+  std::vector<std::unique_ptr<Site>> sites_;
   Slot asked_ = history::Asked::kFromNowOn;
   /// A history has no room for a whole PDU, so its digest is worked out here.
   std::optional<phy::SecondEncoder> encoder_;

@@ -4,6 +4,7 @@
 
 #include "daemon/ends/owning_node.h"
 #include "rig/application/application.h"
+#include "rig/application/sharing_application.h"
 #include "rig/cell/fapi_cell.h"
 #include "ru/kept_memory.h"
 #include "ru/radio_unit.h"
@@ -106,6 +107,11 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
 std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving) {
   return std::make_unique<ReferenceUpper>(scenario, index, host, surviving, *host.disk(), host.counters());
+}
+
+std::unique_ptr<node::Node> make_sharing_upper(const Scenario& scenario, int index, node::Host& host,
+                                               MutableBytes surviving, const std::shared_ptr<upper::Application>& storage) {
+  return std::make_unique<daemon::OwningNode<daemon::UpperParts<SharingApplication>>>(scenario, index, host, surviving, storage);
 }
 
 SiteProgress site_progress(Bytes surviving) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "history/events.h"
@@ -12,6 +13,10 @@ class AskedSlots {
   /// In the order of the node's history.
   void on(const history::Asked& asked);
   void on(const history::Submit& submit);
+  void on(const history::Served& served);
+  void end_life();
+  /// Adds the slots in which a node that is finished was asked for that site.
+  void add_site(const AskedSlots& node, int site, bool is_dealt_to_it);
   void finish();
 
   /// The first slot of the range that is known not to have been asked for, or else `to`. Nothing is known of
@@ -31,6 +36,10 @@ class AskedSlots {
   bool is_modelled_ = false;
   Slot known_from_ = 0;
   std::vector<Span> spans_;
+  // By site, and only of a node that shares its storage.
+  std::map<int, std::vector<Span>> served_;
+  std::map<int, Slot> serving_;
+  std::vector<Span> unshared_;  ///< in which it had the sites that are dealt to it
 };
 
 }  // namespace ranpool::rig

@@ -12,10 +12,8 @@ DeliveryCheck::DeliveryCheck(const RunContext& run, Ledger& ledger, Findings& fi
       ledger_(ledger),
       findings_(findings),
       site_(run.settings.site_of_carrier(ledger.carrier())),
-      upper_(NodeId::upper(run.settings.upper_of_site(site_))) {
-  const auto& resumptions = run.history.notes(upper_).resumptions;
-  if (const auto own = resumptions.find(site_); own != resumptions.end()) resumptions_ = own->second;
-}
+      uppers_(run.history.of_site(site_).uppers),
+      resumptions_(run.history.of_site(site_).resumptions) {}
 
 Ledger::User& DeliveryCheck::user_at(BlockId id, Nanos t) {
   User& user = ledger_.user(id);
@@ -87,7 +85,7 @@ Ledger::Block* DeliveryCheck::take(BlockId id, User& user, std::uint64_t digest,
 void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
   const BlockId id{deliver.user, deliver.seq};
   const auto broke = [&](std::string_view what) { ledger_.report(Rule::kOneOutcome, deliver.t, id, what); };
-  if (node != upper_) return broke("delivered at an upper node that does not serve its site");
+  if (!uppers_.contains(node)) return broke("delivered at an upper node that does not serve its site");
   User& user = user_at(id, deliver.t);
   begin_call(user, deliver.ledger);
   if (const std::string_view when = step(user, id, id.seq + 1, deliver.ledger); !when.empty())
@@ -108,7 +106,7 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
 void DeliveryCheck::on(const history::Recovered& recovered, NodeId node) {
   const BlockId id{recovered.user, recovered.seq};
   const auto broke = [&](Rule rule, std::string_view what) { ledger_.report(rule, recovered.t, id, what); };
-  if (node != upper_)
+  if (!uppers_.contains(node))
     return broke(Rule::kOneOutcome, "recovered at an upper node that does not serve its site");
   User& user = user_at(id, recovered.t);
   begin_call(user, recovered.ledger);
@@ -127,7 +125,7 @@ void DeliveryCheck::on(const history::Recovered& recovered, NodeId node) {
 
 // What the application had from there on is gone, and is owed to it again.
 void DeliveryCheck::on(const history::Noted& found, NodeId node) {
-  if (node != upper_) reject_event(node);
+  if (!uppers_.contains(node)) reject_event(node);
   const Resumption& resumption = resumptions_.front();
   resumptions_ = resumptions_.subspan(1);
   if (resumption.calls.empty()) {
@@ -197,7 +195,7 @@ bool DeliveryCheck::may_hide_an_ack(const User& user, const history::Gap& gap) c
 }
 
 void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
-  if (node != upper_) reject_event(node);
+  if (!uppers_.contains(node)) reject_event(node);
   const BlockId id{gap.user, gap.seq};
   User& user = user_at(id, gap.t);
   begin_call(user, gap.ledger);
@@ -230,7 +228,7 @@ void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
 
 void DeliveryCheck::on(const history::Ending& ending, NodeId node) {
   if (node.kind() == NodeKind::kSite) return;
-  if (node != upper_) reject_event(node);
+  if (!uppers_.contains(node)) reject_event(node);
   const BlockId id{ending.user, ending.seq};
   User& user = user_at(id, ending.t);
   if (ending.step == history::Ending::Step::kEnded) return on_end(id, user, ending);
@@ -276,7 +274,7 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
     return broke(Rule::kTwoCopies, "lost with its site and its servers, and named to the application");
   }
   ++loss.unnamed;
-  const auto is_for_good = [&](const Fault& fault) { return fault.node == upper_ && fault.end == kNever; };
+  const auto is_for_good = [&](const Fault& fault) { return uppers_.contains(fault.node) && fault.end == kNever; };
   if (block.held_until == kNever && !user.is_over() && count_of(id.seq) >= user.cursor && run_.facts.live &&
       std::ranges::any_of(run_.facts.faults, is_for_good)) {
     ++loss.awaiting_upper;

@@ -56,13 +56,13 @@ void DownlinkCheck::finish_submission() {
 
 bool DownlinkCheck::may_have_lost_submission(Slot slot) const {
   const protocol::Settings& settings = run_.settings;
-  const NodeId upper = NodeId::upper(settings.upper_of_site(settings.site_of_carrier(carrier_)));
+  const int site = settings.site_of_carrier(carrier_);
   // Slots go by the site's clock.
-  return std::ranges::any_of(run_.offsets_of(NodeId::site(settings.site_of_carrier(carrier_))),
-                             [&](Nanos ahead) {
-                               return run_.unrecorded_until(upper, slot_start(slot) - ahead) >=
-                                      slot_start(slot - settings.downlink_lead_slots - 1) - ahead;
-                             });
+  return std::ranges::any_of(run_.offsets_of(NodeId::site(site)), [&](Nanos ahead) {
+    return std::ranges::any_of(run_.history.of_site(site).uppers, [&](NodeId upper) {
+      return run_.unrecorded_until(upper, slot_start(slot) - ahead) >= slot_start(slot - settings.downlink_lead_slots - 1) - ahead;
+    });
+  });
 }
 
 std::vector<Slot> DownlinkCheck::finish() {

@@ -12,7 +12,7 @@
 #include "rig/check/event_range.h"
 #include "rig/check/mistyped_lives.h"
 #include "rig/check/parallel.h"
-#include "rig/check/resumptions.h"
+#include "rig/check/moves.h"
 #include "rig/check/run_facts.h"
 #include "rig/check/slot_encoder.h"
 #include "rig/check/user_number.h"
@@ -87,7 +87,7 @@ std::string text_of(const protocol::Settings& settings, const HistoryFilter& fil
     if constexpr (std::is_same_v<Event, history::Submit>) {
       if (!submission.empty() && !same_submission(settings, submission.back(), event)) finish_submission();
       submission.push_back(event);
-    } else if constexpr (!kIsOneOf<Event, history::Report, history::Asked>) {
+    } else if constexpr (!kIsOneOf<Event, history::Report, history::Asked, history::Served>) {
       finish_submission();
       lines.add(event);
     }
@@ -97,7 +97,7 @@ std::string text_of(const protocol::Settings& settings, const HistoryFilter& fil
 }
 
 /// Cuts a stream into pieces, never inside a submission.
-void cut(const protocol::Settings& settings, const history::Stream& stream, const auto& take) {
+void cut(const protocol::Settings& settings, const history::Stream& stream, const Moves& moves, const auto& take) {
   constexpr std::size_t kPieceBytes = 256 << 10;
   Piece piece{&stream, 0, {}};
   Life life = 0;
@@ -112,7 +112,12 @@ void cut(const protocol::Settings& settings, const history::Stream& stream, cons
     }
     if (may_cut && piece.records.size() >= kPieceBytes) take(std::exchange(piece, {&stream, life, {}}));
     if constexpr (std::is_same_v<Event, history::Start>) life = event.life;
-    if (const auto resumption = resumptions.follow(event)) piece.resumptions.push_back(*resumption);
+    if (const auto resumption = resumptions.follow(event)) {
+      piece.resumptions.push_back(*resumption);
+      if constexpr (std::is_same_v<Event, history::Noted>) {
+        if (const Resumption* across = moves.resumption_at(stream, event)) piece.resumptions.back() = *across;
+      }
+    }
     piece.records.insert(piece.records.end(), record.begin(), record.end());
   });
   take(std::move(piece));
@@ -158,9 +163,10 @@ void print_history(const std::filesystem::path& run_dir, const HistoryFilter& fi
   const auto write_until = [&](std::size_t left) {
     for (; texts.size() > left; texts.pop_front()) write(texts.front().get());
   };
+  const Moves moves(settings, streams);
   for (const history::Stream& stream : streams) {
     if (filter.node && stream.node() != *filter.node) continue;
-    cut(settings, stream, [&](Piece piece) {
+    cut(settings, stream, moves, [&](Piece piece) {
       texts.push_back(
           std::async(std::launch::async, text_of, std::cref(settings), std::cref(filter), std::move(piece)));
       write_until(threads);

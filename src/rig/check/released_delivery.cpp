@@ -36,7 +36,7 @@ bool DeliveryCheck::move_place(BlockId id) {
 
 // What the application had from there on went with its host, and is owed to it again.
 void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
-  if (node != upper_) reject_event(node);
+  if (!uppers_.contains(node)) reject_event(node);
   const BlockId id{rewind.user, rewind.seq};
   Ledger::Place& place = ledger_.place(id.user);
   const Generation own = generation_of(id.seq);

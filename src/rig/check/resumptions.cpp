@@ -10,20 +10,9 @@ Resumptions::Resumptions(const protocol::Settings& settings, const history::Stre
                          MistypedLives mistyped)
     : settings_(settings) {
   if (stream.node().kind() != NodeKind::kUpper) return;
-  stream.for_each([&]<typename Event>(const Event& event, Bytes) {
-    if (mistyped.passes_over(event)) return;
-    if constexpr (std::is_same_v<Event, history::Noted>) {
-      if (!event.is_found) return;
-      Site& site = sites_[event.site];
-      site.standing = site.now = Calls(settings.carriers_per_site);
-      site.found[event.ledger];
-      site.counts.push_back(false);
-    } else if constexpr (requires { event.ledger; }) {
-      const auto site = sites_.find(settings.site_of_user(event.user));
-      if (event.ledger != 0 && site != sites_.end()) site->second.counts.back() = true;
-    }
+  stream.for_each([&](const auto& event, Bytes) {
+    if (!mistyped.passes_over(event)) preview(event);
   });
-  for (auto& [number, site] : sites_) site.counts.back() = true;
 }
 
 void Resumptions::call(CarrierId carrier, history::LedgerDigest ledger) {
@@ -43,7 +32,7 @@ void Resumptions::note(int site, history::LedgerDigest ledger) {
 
 Resumption Resumptions::resume(int site, history::LedgerDigest ledger) {
   auto& [standing, now, found, counts] = sites_.at(site);
-  const bool does_count = counts.front();
+  const bool does_count = counts.front() || counts.size() == 1;
   counts.pop_front();
   Calls& moment = found.at(ledger);
   if (moment.empty()) {

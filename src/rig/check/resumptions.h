@@ -26,6 +26,22 @@ class Resumptions {
  public:
   /// `mistyped` has been given no event yet, and `follow` must get none that it passes over.
   Resumptions(const protocol::Settings& settings, const history::Stream& stream, MistypedLives mistyped);
+  /// For events of several histories. `preview` must get them all before `follow` does.
+  explicit Resumptions(const protocol::Settings& settings) : settings_(settings) {}
+
+  template <typename Event>
+  void preview(const Event& event) {
+    if constexpr (std::is_same_v<Event, history::Noted>) {
+      if (!event.is_found) return;
+      Site& site = sites_[event.site];
+      site.standing = site.now = Calls(settings_.carriers_per_site);
+      site.found[event.ledger];
+      site.counts.push_back(false);
+    } else if constexpr (requires { event.ledger; }) {
+      const auto site = sites_.find(settings_.site_of_user(event.user));
+      if (event.ledger != 0 && site != sites_.end()) site->second.counts.back() = true;
+    }
+  }
 
   /// For each event in turn. Returns something for a ledger that a life has found.
   template <typename Event>

@@ -162,7 +162,7 @@ std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier, std::size_t s
   Nanos last_act = kLongAgo;
   for (const auto& [life, act] : of_site.last_acts) last_act = std::max(last_act, act);
   const Slot to = slot_at(std::min(scenario.duration, last_act));
-  const AskedSlots& asked = history.notes(NodeId::upper(settings.upper_of_site(site.index()))).asked;
+  const AskedSlots& asked = history.of_site(site.index()).asked;
   const Slot from = asked.first_missed(started_late ? slot_at(of_site.forgot.front()) : 0, to);
   std::vector<Slot> slots;
   if (from == to) return slots;
@@ -264,7 +264,7 @@ Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) con
 
 BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
   const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
-  const NodeId upper = NodeId::upper(settings.upper_of_site(site.index()));
+  const std::set<NodeId>& uppers = history.of_site(site.index()).uppers;
   const Nanos from = slot_start(slot - settings.downlink_lead_slots);
   const Nanos to = slot_start(slot);
   const auto late = [&](NodeId node) { return history.notes(node).late_during(from, to); };
@@ -274,10 +274,10 @@ BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
     });
   };
 
-  if (struck([&](NodeId node) { return node == site || node == upper || node == NodeId::the_switch(); }))
+  if (struck([&](NodeId node) { return node == site || uppers.contains(node) || node == NodeId::the_switch(); }))
     return BlankCause::kOutage;
   // A site dates what comes by its arrival, so it loses only a slot that is over before it looks.
-  if (late(upper) || late(NodeId::the_switch()) ||
+  if (std::ranges::any_of(uppers, late) || late(NodeId::the_switch()) ||
       history.notes(site).late_during(slot_end(slot), slot_end(slot)))
     return BlankCause::kRig;
   if (link_troubled(from, to)) return BlankCause::kLink;

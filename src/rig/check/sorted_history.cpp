@@ -49,7 +49,7 @@ bool NodeNotes::late_during(Nanos from, Nanos to) const {
 
 SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const history::Stream> streams,
                              int threads, std::size_t memory_bytes)
-    : carriers_(settings.carriers()), memory_left_(memory_bytes) {
+    : carriers_(settings.carriers()), sites_(settings.sites), memory_left_(memory_bytes) {
   std::vector<const history::Stream*> longest_first;
   for (const history::Stream& stream : streams) {
     notes_[stream.node()];
@@ -71,17 +71,48 @@ SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const
   }
   std::ranges::sort(longest_first, std::greater{},
                     [](const auto* stream) { return stream->header().length; });
+  const Moves moves(settings, streams);
   parallel_for(longest_first.size(), threads,
-               [&](std::size_t item, int) { sort_stream(settings, *longest_first[item]); });
+               [&](std::size_t item, int) { sort_stream(settings, *longest_first[item], moves); });
   for (std::vector<Chunk>& chunks : carriers_) {
     std::stable_sort(chunks.begin(), chunks.end(), [](const Chunk& a, const Chunk& b) {
       const auto rank = [](NodeId node) { return std::pair(node.kind() != NodeKind::kSite, node); };
       return rank(a.stream->node()) < rank(b.stream->node());
     });
   }
+  for (const auto& [site, spells] : moves.sites()) {
+    for (const Moves::Spell& spell : spells) sort_spell(settings, site, spell);
+  }
+  for (int site = 0; site < settings.sites; ++site) {
+    SiteNotes& its = sites_[site];
+    const NodeId dealt_to = NodeId::upper(settings.upper_of_site(site));
+    its.uppers.insert(dealt_to);
+    for (const NodeId upper : its.uppers) its.asked.add_site(notes(upper).asked, site, upper == dealt_to);
+    its.asked.finish();
+  }
 }
 
-void SortedHistory::sort_stream(const protocol::Settings& settings, const history::Stream& stream) {
+void SortedHistory::sort_spell(const protocol::Settings& settings, int site, const Moves::Spell& spell) {
+  sites_[site].uppers.insert(spell.stream->node());
+  std::vector<std::vector<std::uint8_t>> carriers(settings.carriers_per_site);
+  spell.stream->visit_run(spell.records, [&]<typename Event>(const Event& event, [[maybe_unused]] Bytes record) {
+    if constexpr (std::is_same_v<Event, history::Noted>) {
+      if (!event.is_found) return;
+      sites_[site].resumptions.push_back(spell.resumption);
+      for (auto& bytes : carriers) bytes.insert(bytes.end(), record.begin(), record.end());
+    } else if constexpr (requires { event.ledger; }) {
+      if (recorded_by(event) != NodeKind::kUpper) reject_event(spell.stream->node());
+      auto& bytes = carriers[carrier_of(settings, event) % carriers.size()];
+      bytes.insert(bytes.end(), record.begin(), record.end());
+      ++events_;
+    }
+  });
+  for (int index = 0; index < settings.carriers_per_site; ++index) {
+    if (!carriers[index].empty()) store(site * settings.carriers_per_site + index, *spell.stream, carriers[index]);
+  }
+}
+
+void SortedHistory::sort_stream(const protocol::Settings& settings, const history::Stream& stream, const Moves& moves) {
   const NodeId node = stream.node();
   NodeNotes& notes = notes_.at(node);
   std::vector<std::vector<std::uint8_t>> pending(carriers_.size());
@@ -105,7 +136,9 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     if (mistyped.passes_over(event)) return;
     if (!in_range(settings, event)) reject_event(node);
     [[maybe_unused]] const std::optional<Resumption> resumption = resumptions.follow(event);
+    if (node.kind() == NodeKind::kUpper && moves.has(event)) return;
     if constexpr (std::is_same_v<Event, history::Start>) {
+      notes.asked.end_life();
       notes.last_acts[event.previous_life] = event.previous_last_act;
     } else if constexpr (std::is_same_v<Event, history::Late>) {
       notes.late.push_back(event);
@@ -113,6 +146,8 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
       const bool begins = std::exchange(last_asked, event.slot) == history::Asked::kFromNowOn;
       if (begins || node.kind() == NodeKind::kSite) notes.new_draws.insert(event.slot);
       if (node.kind() == NodeKind::kUpper) notes.asked.on(event);
+    } else if constexpr (std::is_same_v<Event, history::Served>) {
+      notes.asked.on(event);
     } else if constexpr (std::is_same_v<Event, history::PlaysLoss>) {
       notes.plays_loss.insert(event.start);
     } else if constexpr (std::is_same_v<Event, history::LostPacket>) {
@@ -127,7 +162,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
       if (node.kind() != NodeKind::kUpper) reject_event(node);
       // A start with a mistyped size claims sites that there are not.
       if (!resumption || event.site >= settings.sites) return;
-      notes.resumptions[event.site].push_back(*resumption);
+      sites_[event.site].resumptions.push_back(*resumption);
       add_to_site(event.site, record);
     } else {
       if (node.kind() != recorded_by(event)) reject_event(node);

@@ -11,7 +11,7 @@
 #include "history/stream.h"
 #include "protocol/settings.h"
 #include "rig/check/asked_slots.h"
-#include "rig/check/resumptions.h"
+#include "rig/check/moves.h"
 
 namespace ranpool::rig {
 
@@ -26,9 +26,14 @@ struct NodeNotes {
   AskedSlots asked;
   std::set<Slot> new_draws;  ///< from which a life of the rig's site or upper node drew its arrivals afresh
 
-  std::map<int, std::vector<Resumption>> resumptions;  ///< an upper node's, by site and in order
-
   bool late_during(Nanos from, Nanos to) const;
+};
+
+/// What the upper nodes recorded about one site.
+struct SiteNotes {
+  std::set<NodeId> uppers;  ///< the one that it is dealt to, and any other that has read its ledger
+  std::vector<Resumption> resumptions;  ///< in order
+  AskedSlots asked;
 };
 
 /// A run's events, sorted by carrier. No promise relates two carriers, so each can be checked alone. What
@@ -42,7 +47,7 @@ class SortedHistory {
                 std::size_t memory_bytes = kDefaultMemoryBytes);
 
   /// Calls `visit(event, node)`: first for the site's events, then the servers', then the upper layers'. Each
-  /// node's come in the order it wrote them.
+  /// node's come in the order it wrote them, and the application's calls in the order of their Moves.
   void for_each(CarrierId carrier, auto&& visit) const {
     std::vector<std::uint8_t> buffer;
     for (const Chunk& chunk : carriers_[carrier]) {
@@ -54,6 +59,7 @@ class SortedHistory {
   /// So that the longest check does not start last.
   std::vector<CarrierId> carriers_largest_first() const;
   const NodeNotes& notes(NodeId node) const;
+  const SiteNotes& of_site(int site) const { return sites_[site]; }
   std::uint64_t events() const { return events_; }
   std::uint64_t lost_events() const { return lost_events_; }
   /// Of the nodes that lost any.
@@ -67,12 +73,14 @@ class SortedHistory {
     std::size_t size = 0;
   };
 
-  void sort_stream(const protocol::Settings& settings, const history::Stream& stream);
+  void sort_stream(const protocol::Settings& settings, const history::Stream& stream, const Moves& moves);
+  void sort_spell(const protocol::Settings& settings, int site, const Moves::Spell& spell);
   void store(CarrierId carrier, const history::Stream& stream, Bytes bytes);
   Bytes load(const Chunk& chunk, std::vector<std::uint8_t>& buffer) const;
 
   std::vector<std::vector<Chunk>> carriers_;
   std::map<NodeId, NodeNotes> notes_;
+  std::vector<SiteNotes> sites_;
   std::uint64_t lost_events_ = 0;
   std::map<NodeId, std::uint64_t> lost_events_by_node_;
 

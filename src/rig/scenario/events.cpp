@@ -74,8 +74,9 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
       key("age_s", e.age, Number{1e-6, 60, kSeconds});
       break;
     case Action::kPool:
-      key("change", e.change, Choice{"add", "drain", "remove", "spare"});
+      key("change", e.change, Choice{"add", "drain", "remove", "spare", "move"});
       key("nodes", e.nodes, nodes);
+      if (e.change == Event::Change::kMove) key("to", e.node, nodes);
       key("force", e.force, Flag{});
       return;
     case Action::kCutMap:
@@ -119,6 +120,7 @@ void check_keys(const EventValues& written, Event event, const protocol::Setting
   std::vector<std::string> names;
   Nanos length = 0;
   event.state = Event::State::kOld;  // which has the most keys
+  event.change = Event::Change::kMove;
   event_keys(event, length, settings, form::lister(names));
   for (const auto& [name, value] : written.values) {
     if (std::ranges::find(names, name) != names.end()) continue;
@@ -137,9 +139,15 @@ void check_map_event(const Event& event, const Values& values) {
   for (const NodeId node : event.nodes) {
     if (node.kind() == NodeKind::kSwitch)
       values.at("nodes").fail("the switch has nothing to do with the pool map");
-    if (node.kind() == NodeKind::kUpper && event.action == Action::kPool)
-      values.at("nodes").fail("the pool map has only servers and sites");
+    if (node.kind() == NodeKind::kUpper && event.change == Event::Change::kSpare)
+      values.at("nodes").fail("only servers and sites can be spares");
+    if (node.kind() != NodeKind::kSite && event.change == Event::Change::kMove)
+      values.at("nodes").fail("only sites can be moved");
   }
+  if (event.change == Event::Change::kMove && (!event.node || event.node.kind() != NodeKind::kUpper))
+    values.at("change").fail("a move needs `to`, an upper node");
+  if (event.change != Event::Change::kMove && values.contains("to"))
+    values.at("to").fail("only `change: move` has this");
   if (event.force && event.change != Event::Change::kRemove)
     values.at("force").fail("only `change: remove` can be forced");
   if (event.change == Event::Change::kSpare && event.start != 0)

@@ -45,6 +45,7 @@ void scenario_keys(S& s, const Key& key) {
   key("traffic.file_prbs", s.traffic.file_prbs, Whole{4, phy::kMaxPrbs});
   key("simulation.phy", s.simulation.phy, Choice{"auto", "real", "modelled"});
   key("simulation.mac", s.simulation.mac, Choice{"rig", "fapi"});
+  key("simulation.shared_storage", s.simulation.shared_storage, Flag{});
   key("simulation.ends", s.simulation.ends, Choice{"rig", "witness"});
   key("simulation.bundles", s.simulation.bundles, Flag{});
   key("simulation.core_stalls", s.simulation.core_stalls, Flag{});

@@ -61,7 +61,7 @@ struct Event {
     kReplace
   };
   /// What an operator does to the pool map. A spare has been out from the start.
-  enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kSpare };
+  enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kSpare, kMove };
   /// What a rebooted host finds in its state folder.
   enum class State : std::uint8_t { kEmpty, kOld };
   /// What becomes of a replaced host: it is stopped, it takes the address back, or it has it for a while.
@@ -135,6 +135,7 @@ struct Simulation {
   PhyMode phy = PhyMode::kAuto;
   Ends ends = Ends::kRig;
   bool bundles = true;
+  bool shared_storage = true;  ///< of the applications, so that sites move between upper nodes
   bool core_stalls = false;
   double slowdown = 1;      ///< the servers' cores take this many times as long
   int sized_for_cores = 0;  ///< if not 0, `slowdown` includes what `size` charges servers of this many cores

@@ -20,6 +20,9 @@ void draw_noise(Scenario& scenario, Dice& dice);
 /// Reboots, crashes together, power cuts, full disks and large steps of clocks, on top of any other events.
 /// Ends with a probe.
 void draw_disasters(Scenario& scenario, Dice& dice);
+/// Moves of sites, and drains and absences of upper nodes, often with another fault in the middle. They come
+/// on top of any other events, in a network with several upper nodes.
+void draw_moves(Scenario& scenario, Dice& dice);
 /// Traffic at every site, a while after the last event.
 void end_with_probe(Scenario& scenario);
 

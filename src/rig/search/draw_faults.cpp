@@ -37,6 +37,9 @@ class FaultDraw {
     if (dice_.chance(0.3)) draw_drains();
     if (exposed_ || kinds.empty() || dice_.chance(0.6)) draw_crashes();
     if (exposed_ || dice_.chance(0.15)) draw_long_absence();
+    if (settings_.uppers > 1 && !exposed_ && dice_.chance(0.7)) draw_moves(scenario_, dice_);
+    // Another node would take the blocks that are to be left exposed.
+    scenario_.simulation.shared_storage = !exposed_;
     std::ranges::stable_sort(events_, {}, &Event::start);
   }
 

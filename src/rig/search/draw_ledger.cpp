@@ -8,6 +8,8 @@ namespace {
 using Action = Event::Action;
 using Then = Event::Then;
 
+constexpr std::uint64_t kMovesLabel = 0x6D6F7665;
+
 /// Tells stories, one after another or on top of each other, in which a node runs twice or goes back in time.
 class LedgerDraw {
  public:
@@ -19,6 +21,7 @@ class LedgerDraw {
     for (int left = dice_.pick({1, 1, 2, 2, 3}); left > 0; --left) {
       const Nanos began = at_;
       site_ = NodeId::site(dice_.below(settings_.sites));
+      if (settings_.uppers > 1) upper_ = NodeId::upper(dice_.below(settings_.uppers));
       using Self = LedgerDraw;
       if (dice_.chance(0.6)) build_a_backlog();
       (this->*dice_.pick({&Self::crash_in_a_chain, &Self::lose_the_site, &Self::restore_site,
@@ -33,8 +36,6 @@ class LedgerDraw {
   }
 
  private:
-  static constexpr NodeId kUpper = NodeId::upper(0);
-
   Nanos between(Nanos from, Nanos to) {
     return micros(dice_.between(from / 1000, std::max(from, to) / 1000));
   }
@@ -81,7 +82,7 @@ class LedgerDraw {
       event.state = Event::State::kOld;
       event.age = age();
     }
-    event.shares = node == kUpper && dice_.chance(0.5);
+    event.shares = node == upper_ && (settings_.uppers > 1 || dice_.chance(0.5));
     event.reaches_map = dice_.chance(0.3);
     event.then = dice_.pick({Then::kStop, Then::kReturn, Then::kVisit, Then::kVisit});
     return event;
@@ -93,19 +94,19 @@ class LedgerDraw {
     at_ += dice_.span(millis(1), millis(20));
     const Nanos length = at_ - start + downtime();
     const int way = dice_.below(5);
-    if (way == 0) strike(kUpper, start, length);
-    if (way == 1) add(Action::kFullDisk, kUpper, start, length);
-    if (way == 2) cut({site_}, {kUpper}, start, length);
-    if (way == 3) cut(some_servers(0.8), {kUpper}, start, at_ - start + outage());
+    if (way == 0) strike(upper_, start, length);
+    if (way == 1) add(Action::kFullDisk, upper_, start, length);
+    if (way == 2) cut({site_}, {upper_}, start, length);
+    if (way == 3) cut(some_servers(0.8), {upper_}, start, at_ - start + outage());
     if (way == 4) cut(some_servers(1), {site_}, at_ - millis(1), downtime());
   }
   void disturb(Nanos from) {
     const Nanos start = between(from, at_);
     const int way = dice_.below(6);
-    if (way == 0) strike(dice_.pick({server(), site_, kUpper}), start, downtime());
-    if (way == 1) add(Action::kPause, dice_.pick({server(), site_, kUpper}), start, outage());
+    if (way == 0) strike(dice_.pick({server(), site_, upper_}), start, downtime());
+    if (way == 1) add(Action::kPause, dice_.pick({server(), site_, upper_}), start, outage());
     if (way == 2) cut({server()}, {}, start, outage());
-    if (way == 3) add(Action::kCutMap, {}, start, outage()).nodes = {dice_.pick({server(), site_, kUpper})};
+    if (way == 3) add(Action::kCutMap, {}, start, outage()).nodes = {dice_.pick({server(), site_, upper_})};
     if (way == 4) add(Action::kReplay, {}, start, downtime()).age = dice_.span(millis(1), start + millis(1));
     if (way < 5) return;
     Event& impairment = add(Action::kImpair, {}, from, at_ - from + downtime());
@@ -130,27 +131,27 @@ class LedgerDraw {
     at_ += downtime();
   }
   void restore_upper() {
-    restore(kUpper);
+    restore(upper_);
     if (dice_.chance(0.3)) strike(site_, at_ + moment(), downtime());
     at_ += downtime();
   }
   /// As from one backup of many hosts.
   void restore_several() {
     for (const NodeId node : some_servers(dice_.pick({0.5, 1.0}))) restore(node);
-    for (const NodeId node : {site_, kUpper}) {
+    for (const NodeId node : {site_, upper_}) {
       if (dice_.chance(0.5)) restore(node);
     }
     at_ += downtime();
   }
   void replace_site() {
     std::vector<NodeId> stale = some_servers(dice_.pick({0.0, 0.5, 0.5}));
-    if (dice_.chance(0.2)) stale.push_back(kUpper);
+    if (dice_.chance(0.2)) stale.push_back(upper_);
     at_ = replace(site_, stale, outage()).end;
   }
   void replace_upper() {
     std::vector<NodeId> stale = some_servers(dice_.pick({0.0, 0.5, 1.0}));
     if (dice_.chance(0.5)) stale.push_back(site_);
-    at_ = replace(kUpper, stale, outage()).end;
+    at_ = replace(upper_, stale, outage()).end;
   }
   void replace_server() {
     std::vector<NodeId> stale = some_servers(dice_.pick({0.0, 0.5}));
@@ -164,7 +165,7 @@ class LedgerDraw {
     const int first = dice_.below(settings_.servers);
     std::vector<NodeId> side = {site_, NodeId::server(first),
                                 NodeId::server((first + 1) % settings_.servers)};
-    if (dice_.chance(0.3)) side.push_back(kUpper);
+    if (dice_.chance(0.3)) side.push_back(upper_);
     const Nanos length = outage();
     const Then then = dice_.pick({Then::kStop, Then::kReturn, Then::kVisit, Then::kVisit});
     for (const NodeId node : side) replace(node, side, length).then = then;
@@ -177,7 +178,7 @@ class LedgerDraw {
     at_ += outage();
     change(Event::Change::kAdd, at_);
     if (dice_.chance(0.4)) strike(site_, between(start, at_), downtime());
-    if (dice_.chance(0.3)) restore(dice_.pick({site_, kUpper}));
+    if (dice_.chance(0.3)) restore(dice_.pick({site_, upper_}));
   }
 
   Scenario& scenario_;
@@ -186,6 +187,7 @@ class LedgerDraw {
   Dice& dice_;
   Nanos at_ = 0;
   NodeId site_;  ///< of the present story
+  NodeId upper_ = NodeId::upper(0);
 };
 
 }  // namespace
@@ -215,7 +217,10 @@ Scenario draw_ledger(std::uint64_t seed, Dice& dice) {
   scenario.traffic.downlink_load = 0;
   scenario.traffic.target_bler = dice.pick({0.01, 0.1, 0.3});
   if (dice.chance(0.3)) scenario.traffic.user_stay = dice.span(millis(5), millis(100));
+  // By the seed, so that the other schedules are drawn as they always were.
+  if (mix(seed, kMovesLabel) % 3 == 0) s.sites = s.uppers = dice.pick({2, 2, 3});
   LedgerDraw(scenario, dice).draw();
+  if (s.uppers > 1) draw_moves(scenario, dice);
   std::ranges::stable_sort(scenario.events, {}, &Event::start);
   return scenario;
 }

@@ -8,6 +8,7 @@
 #include "live/senders.h"
 #include "live/system.h"
 #include "node/node.h"
+#include "rig/application/modelled_ledgers.h"
 #include "rig/sim/lane.h"
 #include "rig/sim/map_client.h"
 #include "rig/sim/modelled_disk.h"
@@ -23,6 +24,7 @@ struct World {
   std::uint64_t serial = 0;  ///< tells apart the machines that have one node's name
   /// In place of the rig's ends.
   std::function<std::unique_ptr<node::Node>(node::Host&)> make_node = {};
+  SharedStorage* storage = nullptr;  ///< for an upper node, if they share one
 };
 
 /// One node through all of its lives, with its clock, socket, history and surviving state. A subclass

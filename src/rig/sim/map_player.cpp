@@ -48,6 +48,10 @@ void MapPlayer::change(Roster& roster, const Event& event) const {
     roster.join(node, *live::Address::parse(fmt::format("127.0.0.1:{}", 1 + (spare - log_.spares.begin()))),
                 {});
   }
+  if (event.change == Change::kMove) {
+    for (const NodeId site : event.nodes) roster.move(site, event.node);
+    return;
+  }
   using enum membership::Change;
   apply(roster,
         event.change == Change::kAdd     ? kAdd

@@ -71,8 +71,11 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
   for (int lane = 0; lane < crew_.lanes(); ++lane) phys_.push_back(phy::make_phy(settings.phy));
   const auto add = [this](NodeId node) {
     // Dealt in turn, from the last lane: the first is the caller's, which also has the agenda.
-    const int lane = crew_.lanes() - 1 - static_cast<int>(states_.size()) % crew_.lanes();
-    const World world{scenario_, run_dir_, crew_.lane(lane), map_.add_client(node, crew_.lane(lane))};
+    // Nodes that share storage share a lane.
+    const bool shares = node.kind() == NodeKind::kUpper && scenario_.settings.uppers > 1 && scenario_.simulation.shared_storage;
+    const int lane = crew_.lanes() - 1 - (shares ? 0 : static_cast<int>(states_.size()) % crew_.lanes());
+    World world{scenario_, run_dir_, crew_.lane(lane), map_.add_client(node, crew_.lane(lane))};
+    if (shares) world.storage = &storage_;
     auto& of_kind = machines_[static_cast<std::size_t>(node.kind())];
     if (node.kind() == NodeKind::kServer) {
       of_kind.push_back(std::make_unique<ServerMachine>(world, node, *phys_[lane]));

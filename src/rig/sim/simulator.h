@@ -103,6 +103,7 @@ class Simulator final : private Actor {
   Fabric fabric_;
   MapPlayer map_;
   Crew crew_;
+  SharedStorage storage_;
   std::vector<std::unique_ptr<phy::Phy>> phys_;                    ///< by lane
   std::array<std::vector<std::unique_ptr<Machine>>, 3> machines_;  ///< by NodeKind
   std::map<NodeId, State> states_;

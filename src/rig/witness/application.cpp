@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "base/random.h"
 #include "history/digest.h"
 #include "upper/endpoint.h"
 
@@ -21,6 +22,7 @@ class Upper final : public node::Node, private upper::Application {
  public:
   Upper(const Scenario& scenario, int index, node::Host& host, Storage& storage, Record& record)
       : faults_(disk_faults(scenario, NodeId::upper(index))),
+        shares_(shares_storage_in(scenario)),
         host_(host),
         storage_(storage),
         record_(record),
@@ -45,6 +47,7 @@ class Upper final : public node::Node, private upper::Application {
     Nanos due;
     Entry entry;
     std::function<void()> take;
+    Boot claim;
   };
 
   void unless_fenced(const auto& turn) {
@@ -56,13 +59,17 @@ class Upper final : public node::Node, private upper::Application {
     }
   }
   void add(const Entry& entry, Nanos now, std::function<void()> take) {
-    calls_.push_back({now + kSyncTime + faults_.delay, entry, std::move(take)});
+    calls_.push_back({now + kSyncTime + faults_.delay, entry, std::move(take), claims_[static_cast<int>(entry.site)]});
   }
   void sync(Nanos now) {
     for (; !calls_.empty() && calls_.front().due <= now && !faults_.is_full(now); calls_.pop_front()) {
       const Call& call = calls_.front();
       const auto site = static_cast<int>(call.entry.site);
-      if (storage_.claims[site] != host_.boot()) throw ReplacedError("another has claimed the ledger");
+      if (storage_.claims[site] != call.claim) {
+        if (!shares_) throw ReplacedError("another has claimed the ledger");
+        refused_.emplace(site, call.claim);
+        continue;
+      }
       storage_.ledgers[site][call.entry.key] = call.entry;
       call.take();
     }
@@ -92,7 +99,10 @@ class Upper final : public node::Node, private upper::Application {
     });
   }
 
-  void claim(int site) override { storage_.claims[site] = host_.boot(); }
+  void claim(int site) override { storage_.claims[site] = claims_[site] = mix(host_.boot(), claims_[site]); }
+  bool shares_storage() const override { return shares_; }
+  // It finds out only by a write, as late as it may.
+  bool has_lost(int site) override { return refused_.contains({site, claims_[site]}); }
   std::optional<std::vector<Entry>> ledger(int site) override {
     std::vector<Entry> entries;
     for (const auto& [key, entry] : storage_.ledgers[site]) entries.push_back(entry);
@@ -126,6 +136,9 @@ class Upper final : public node::Node, private upper::Application {
   std::span<const upper::DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override { return {}; }
 
   DiskFaults faults_;
+  bool shares_;
+  std::map<int, Boot> claims_;
+  std::set<std::pair<int, Boot>> refused_;
   node::Host& host_;
   Storage& storage_;
   Record& record_;

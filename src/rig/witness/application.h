@@ -20,6 +20,11 @@ struct Storage {
   std::set<Name> blocks;
 };
 
+/// Whether all upper nodes have one Storage.
+inline bool shares_storage_in(const Scenario& scenario) {
+  return scenario.settings.uppers > 1 && scenario.simulation.shared_storage;
+}
+
 /// One life of an upper node, whose application checks each call against what the storage has as it syncs it.
 /// A node that is fenced off counts `replaced`, and does nothing more. The arguments outlive it.
 std::unique_ptr<node::Node> make_upper(const Scenario& scenario, int index, node::Host& host,

@@ -75,7 +75,7 @@ void Estate::at(Nanos time, std::function<void()> action) {
 void Estate::happen(sim::Happening& happening) { std::exchange(actions_[happening.tag], {})(); }
 
 Host& Estate::add_host(NodeId node) {
-  return hosts_.emplace_back(Host::Around{scenario_, lane_, map_.log(), *phy_, record_, starts_}, node,
+  return hosts_.emplace_back(Host::Around{scenario_, lane_, map_.log(), *phy_, record_, starts_, storage_}, node,
                              hosts_.size());
 }
 
@@ -182,8 +182,10 @@ void Estate::note_who_is_cut_off() {
     const bool is_cut_off = std::ranges::any_of(addresses_, [&](const auto& entry) {
       const Address& address = entry.second;
       if (address.hidden == nullptr) return false;
-      if (entry.first == one.id())
-        return address.reached_by(NodeId::upper(scenario_.settings.upper_of_site(one.id().index()))) != &one;
+      for (int upper = 0; entry.first == one.id() && upper < scenario_.settings.uppers; ++upper) {
+        const bool may_have_it = storage_ || upper == scenario_.settings.upper_of_site(one.id().index());
+        if (may_have_it && address.reached_by(NodeId::upper(upper)) != &one) return true;
+      }
       return entry.first.kind() == NodeKind::kServer &&
              (address.will_return || address.reached_by(one.id()) == address.hidden);
     });
@@ -195,12 +197,21 @@ void Estate::note_who_is_cut_off() {
 void Estate::operate() {
   for (Host& one : hosts_) {
     one.look();
+    if (one.counter(node::Counter::sites_declined) > 0) adopt(one.id());
     if (!one.would_exit()) continue;
     if (one.memory() != nullptr) one.memory()->has_handed_over = true;
     one.kill();
     at(now() + kOperatorTime, [this, &one] { revive(one); });
   }
   at(now() + kLookPeriod, [this] { operate(); });
+}
+
+void Estate::adopt(NodeId upper) {
+  ++adoptions_;
+  map_.edit_turns([&](membership::TurnBook& book) {
+    for (auto& [site, turn] : book.turns)
+      turn.is_adopted |= storage_ || scenario_.settings.upper_of_site(site) == upper.index();
+  });
 }
 
 void Estate::revive(Host& host) {
@@ -211,11 +222,7 @@ void Estate::revive(Host& host) {
     host.put_back({{.spool = sim::ModelledDisk::Files{}, .folder = random_() | 1}});
     note_who_is_cut_off();
   } else if (host.counter(node::Counter::ledgers_stale) > 0) {
-    ++adoptions_;
-    map_.edit_turns([&](membership::TurnBook& book) {
-      for (auto& [site, turn] : book.turns)
-        turn.is_adopted |= scenario_.settings.upper_of_site(site) == node.index();
-    });
+    adopt(node);
   }
   host.start();
 }

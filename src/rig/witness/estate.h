@@ -54,6 +54,7 @@ class Estate final : private sim::Actor {
   void end_visit(Address& address, Nanos from);
   void note_who_is_cut_off();
   void operate();
+  void adopt(NodeId upper);
   void revive(Host& host);
 
   const Scenario& scenario_;
@@ -64,6 +65,7 @@ class Estate final : private sim::Actor {
   sim::MapPlayer map_;
   std::unique_ptr<phy::Phy> phy_;
   std::map<Boot, Host*> starts_;
+  std::shared_ptr<Storage> storage_ = shares_storage_in(scenario_) ? std::make_shared<Storage>() : nullptr;
   std::map<NodeId, Address> addresses_;
   std::deque<Host> hosts_;
   std::map<const Event*, Snapshot> snapshots_;

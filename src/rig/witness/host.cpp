@@ -17,7 +17,7 @@ Host::Host(const Around& around, NodeId id, std::uint64_t serial)
     machine_ = std::make_unique<sim::RigMachine>(world, id);
   }
   if (id.kind() == NodeKind::kSite) memory_ = std::make_shared<SiteMemory>(around.scenario.settings);
-  if (id.kind() == NodeKind::kUpper) storage_ = std::make_shared<Storage>();
+  if (id.kind() == NodeKind::kUpper) storage_ = around.storage ? around.storage : std::make_shared<Storage>();
 }
 
 std::unique_ptr<node::Node> Host::make_node(node::Host& host) {
@@ -65,7 +65,12 @@ void Host::put_back(const Snapshot& snapshot) {
   machine_->reboot(snapshot.folder);
   if (memory_)
     memory_ = snapshot.memory ? snapshot.memory : std::make_shared<SiteMemory>(around_.scenario.settings);
-  if (snapshot.storage) storage_ = snapshot.storage;
+  if (!snapshot.storage) return;
+  if (around_.storage) {
+    *storage_ = *snapshot.storage;
+  } else {
+    storage_ = snapshot.storage;
+  }
 }
 
 void Host::destroy() {

@@ -23,6 +23,7 @@ class Host {
     phy::Phy& phy;
     Record& record;
     std::map<Boot, Host*>& starts;
+    std::shared_ptr<Storage> storage;  ///< of all upper nodes, if they share one
   };
 
   /// `serial` tells it from the node's other hosts. Those around it outlive it.
@@ -39,7 +40,8 @@ class Host {
 
   Snapshot snapshot() const;
   /// Kills it. It starts from that next, and with a site's memory empty if that has none. A storage is used
-  /// as it is, so that two hosts can share one, and none leaves the host's own.
+  /// as it is, so that two hosts can share one, and none leaves the host's own. One that all upper nodes share
+  /// is put back for them all.
   void put_back(const Snapshot& snapshot);
   /// For good, with its disk.
   void destroy();

@@ -110,7 +110,14 @@ class Judge {
   bool is_missing(const Name& block) {
     return !estate_.host(upper_of(block)).storage()->blocks.contains(block);
   }
+  /// Any node may have the site, if they share their storage.
   bool pages(NodeId upper) {
+    for (int other = 0; other < settings_.uppers && shares_storage_in(scenario_); ++other) {
+      if (pages_itself(NodeId::upper(other))) return true;
+    }
+    return pages_itself(upper);
+  }
+  bool pages_itself(NodeId upper) {
     const auto is_up = [&](Counter gauge) { return estate_.host(upper).counter(gauge) > 0; };
     return is_up(Counter::runs_in_doubt) || is_up(Counter::missing_blocks) ||
            is_up(Counter::ledgers_behind) || std::ranges::any_of(estate_.hosts(), [&](const Host& host) {
@@ -162,6 +169,8 @@ class Judge {
       verdict.unseen += pages(upper_of(block)) ? 0 : 1;
     }
     for (const Host& host : estate_.hosts()) {
+      verdict.sites_moved += host.counter(Counter::sites_moved_in);
+      verdict.sites_taken_over += host.counter(Counter::sites_taken_over);
       for (const std::string& line : host.logged())
         verdict.log += fmt::format("{}: {}\n", host.id().name(), line);
     }

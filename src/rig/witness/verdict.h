@@ -20,6 +20,8 @@ struct Verdict {
   std::uint64_t unseen = 0;  ///< of those, with no page, where the design says that there need be none
   std::uint64_t adoptions = 0;
   std::uint64_t map_changes = 0;
+  std::uint64_t sites_moved = 0;
+  std::uint64_t sites_taken_over = 0;
 };
 
 /// Plays a scenario with `simulation.ends: witness`, until all is delivered or a page is due. Throws

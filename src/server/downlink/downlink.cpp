@@ -44,8 +44,7 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
   const int carriers = context.settings.carriers_per_site;
   Site* site = parts_.sites.find(submission.site);
   if (site == nullptr || !parts_.sites.serves(submission.pair) || submission.eaxc >= carriers ||
-      submission.carriers > carriers ||
-      context.settings.upper_of_site(site->index) != datagram.envelope.from.index()) {
+      submission.carriers > carriers) {
     return false;
   }
   if (submission.slot <= slot_at(context.now - context.timing.last_downlink) ||

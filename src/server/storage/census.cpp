@@ -18,6 +18,11 @@ bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
   if (census.site >= settings.sites || settings.shard_of_site(census.site) != context_.shard ||
       census.first > places)
     return false;
+  // A node that has lost the site would take what its successor has had freed for a loss.
+  if (releaser_.tenures().of(census.site).upper != upper.index()) {
+    releaser_.correct(upper, census.site);
+    return true;
+  }
   const HeldBlocks& blocks = store_.blocks();
   Holding holding{census.site, census.round, census.first,
                   blocks.has_served(census.site) ? census.first : places, store_.has_unread_spool()};

@@ -83,6 +83,10 @@ class HeldBlocks {
       for (const Place& place : places) std::ranges::for_each(place, visit);
     }
   }
+  template <typename Visit>
+  void for_each_of(int site, Visit&& visit) {
+    for (Place& place : sites_[site]) std::ranges::for_each(place, visit);
+  }
 
  private:
   struct KeyOf {

@@ -31,7 +31,7 @@ Releaser::Releaser(protocol::Context& context)
 }
 
 Releaser::Upper& Releaser::upper_of(const HeldBlock& block) {
-  return uppers_[context_.settings.upper_of_site(block.attempt.site)];
+  return uppers_[tenures_.of(block.attempt.site).upper];
 }
 
 void Releaser::move(HeldBlock& block, Queue& queue, Nanos wait) const {
@@ -75,22 +75,33 @@ void Releaser::on_hello(NodeId from, const protocol::Hello& hello) {
   since = hello.hears_you ? kNever : std::min(since, context_.now);
 }
 
+void Releaser::on_pulse(NodeId from, const protocol::Pulse& pulse) {
+  Upper& asker = uppers_[from.index()];
+  if (pulse.is_fit) asker.fit = context_.now;
+  const protocol::Present present{static_cast<std::uint16_t>((uppers_.size() + 7) / 8)};
+  WireWriter out = asker.outbox.add(present, present.length);
+  std::uint8_t bits = 0;
+  for (std::size_t index = 0; index < uppers_.size(); ++index) {
+    if (context_.now <= uppers_[index].fit + protocol::Present::kLately) bits |= 1 << index % 8;
+    if (index % 8 == 7 || index + 1 == uppers_.size()) out.put(std::exchange(bits, 0));
+  }
+}
+
 bool Releaser::is_silent(const Upper& upper) const { return context_.now > upper.heard + kUpperSilence; }
 
 bool Releaser::hears_upper_of(UserId user) const {
-  const protocol::Settings& settings = context_.settings;
-  return !is_silent(uppers_[settings.upper_of_site(settings.site_of_user(user))]);
+  return !is_silent(uppers_[tenures_.of(context_.settings.site_of_user(user)).upper]);
 }
 
 void Releaser::keep_in_touch(int site) {
-  Upper& upper = uppers_[context_.settings.upper_of_site(site)];
+  Upper& upper = uppers_[tenures_.of(site).upper];
   if (context_.now < std::max(upper.in_doubt_from(), upper.asked + kUpperSilence / 2)) return;
   upper.asked = context_.now;
   upper.outbox.add(protocol::Hello{false});
 }
 
 bool Releaser::misses_upper_of(int site) const {
-  return context_.now > uppers_[context_.settings.upper_of_site(site)].in_doubt_from() + kUpperSilence;
+  return context_.now > uppers_[tenures_.of(site).upper].in_doubt_from() + kUpperSilence;
 }
 
 void Releaser::flush(Upper& upper) {

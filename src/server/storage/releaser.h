@@ -6,6 +6,7 @@
 #include "server/admission/allowance.h"
 #include "server/storage/held_block.h"
 #include "server/storage/repeat_pace.h"
+#include "server/storage/tenures.h"
 
 namespace ranpool::server {
 
@@ -27,6 +28,12 @@ class Releaser {
   /// Whether to read the datagram: not if it is from an earlier life.
   bool on_datagram(const node::Datagram& datagram);
   void on_hello(NodeId from, const protocol::Hello& hello);
+  void on_pulse(NodeId from, const protocol::Pulse& pulse);
+
+  Tenures& tenures() { return tenures_; }
+  /// Tells an upper node who has the site.
+  void correct(NodeId upper, int site) { uppers_[upper.index()].outbox.add(tenures_.of(site)); }
+
   bool hears_upper_of(UserId user) const;
   /// The site may come to need this server, so an upper node that is silent, or has not heard it, is asked to
   /// speak.
@@ -49,6 +56,7 @@ class Releaser {
     RepeatPace pace;
     Life life = 0;
     Nanos heard = kLongAgo;
+    Nanos fit = kLongAgo;  ///< when it last said so
     Nanos repeated = kLongAgo;
     Nanos greeted = kLongAgo;
     Nanos told_handed_on = kLongAgo;
@@ -78,6 +86,7 @@ class Releaser {
   void for_each_upper(bool has_spare_time, Speak speak);
 
   protocol::Context& context_;
+  Tenures tenures_{context_.settings};
   std::deque<Upper> uppers_;
   Allowance allowance_;
   std::size_t first_upper_ = 0;

@@ -69,7 +69,7 @@ bool Store::has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
 }
 
 std::size_t& Store::bytes_of_upper(UserId user) {
-  return bytes_by_upper_[context_.settings.upper_of_site(context_.settings.site_of_user(user))];
+  return bytes_by_upper_[releaser_.tenures().of(context_.settings.site_of_user(user)).upper];
 }
 
 bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
@@ -298,7 +298,25 @@ void Store::forget(HeldBlock& block, Boot upper, std::uint64_t call) {
   bytes_of_site(block.id.user) -= size;
   if (block.at_mark) at_mark_bytes_ -= size;
   spool_.forget(block);
-  blocks_.erase(block, upper, call);
+  blocks_.erase(block, protocol::reader_of(upper, releaser_.tenures().of(block.attempt.site).term), call);
+}
+
+bool Store::on_tenure(NodeId from, const protocol::Tenure& tenure) {
+  if (tenure.site >= context_.settings.sites || tenure.upper != from.index() ||
+      !protocol::is_plausible(tenure.first_slot))
+    return false;
+  const protocol::Tenure last = releaser_.tenures().of(tenure.site);
+  if (last.excludes(tenure)) {
+    releaser_.correct(from, tenure.site);
+    return true;
+  }
+  releaser_.tenures().follow(tenure);
+  if (last.upper == tenure.upper) return true;
+  releaser_.correct(NodeId::upper(last.upper), tenure.site);
+  bytes_by_upper_[last.upper] -= bytes_by_site_[tenure.site];
+  bytes_by_upper_[tenure.upper] += bytes_by_site_[tenure.site];
+  blocks_.for_each_of(tenure.site, [&](HeldBlock& block) { releaser_.on_lacking(block); });
+  return true;
 }
 
 void Store::on_peer_change(NodeId peer, Peers::Change change) {

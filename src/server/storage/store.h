@@ -47,6 +47,7 @@ class Store {
   void on_receipt(NodeId from, const protocol::CopyId& id);
   /// Confirm entries. Returns whether they were good.
   bool on_confirms(Boot upper, Bytes payload);
+  bool on_tenure(NodeId from, const protocol::Tenure& tenure);
   void on_peer_change(NodeId peer, Peers::Change change);
   Nanos on_time(bool has_spare_time);
   /// A part of that.

@@ -25,6 +25,7 @@ class FakeRecorder final : public history::Recorder {
   void record(const history::Combine& /*event*/) override {}
   void record(const history::Acknowledge& /*event*/) override {}
   void record(const history::Report& /*event*/) override {}
+  void record(const history::Served& /*event*/) override {}
   void record(const history::Asked& /*event*/) override {}
   void record(const history::Late& /*event*/) override {}
   std::uint64_t count() const override { return counted; }

@@ -1,0 +1,203 @@
+#include "api/log_writer.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+#include <utility>
+
+#include "durable/log.h"
+
+namespace ranpool::durable {
+namespace {
+
+using Kind = Record::Kind;
+
+constexpr std::size_t kMostCheckpointBytes = std::size_t{1} << 30;
+
+/// A log's first frame: this, the entries, and the program's checkpoint.
+struct Snapshot {
+  std::uint64_t records = 0;
+  std::uint64_t entries = 0;
+};
+
+template <typename T>
+T take_from(Bytes& bytes) {
+  T value;
+  if (bytes.size() < sizeof value) throw Log::Unreadable();
+  std::memcpy(&value, bytes.data(), sizeof value);
+  bytes = bytes.subspan(sizeof value);
+  return value;
+}
+
+/// What a log amounts to, beside the program's own state.
+class Ledgers {
+ public:
+  void put(const upper::Entry& entry) {
+    if (entry.is_empty()) {
+      entries_.erase({entry.site, entry.key});
+    } else {
+      entries_[{entry.site, entry.key}] = entry;
+    }
+  }
+
+  std::map<int, std::vector<upper::Entry>> by_site() const {
+    std::map<int, std::vector<upper::Entry>> sites;
+    for (const auto& [key, entry] : entries_) sites[static_cast<int>(entry.site)].push_back(entry);
+    return sites;
+  }
+
+  /// Returns the program's checkpoint.
+  Bytes load(Bytes body) {
+    const auto snapshot = take_from<Snapshot>(body);
+    records_ = snapshot.records;
+    for (std::uint64_t count = 0; count < snapshot.entries; ++count) put(take_from<upper::Entry>(body));
+    return body;
+  }
+
+  void save(Log& log, Bytes checkpoint) const {
+    if (checkpoint.size() > kMostCheckpointBytes)
+      throw InputError(fmt::format("a checkpoint has {} bytes, and the most is 1 GiB", checkpoint.size()));
+    std::vector<std::uint8_t> bytes;
+    const auto add = [&](Bytes more) { bytes.insert(bytes.end(), more.begin(), more.end()); };
+    add(bytes_of(Snapshot{records_, entries_.size()}));
+    for (const auto& [key, entry] : entries_) add(bytes_of(entry));
+    log.restart(bytes, checkpoint);
+  }
+
+  void play(Bytes body, Receiver& receiver) {
+    const auto call = take_from<Call>(body);
+    put(call.entry);
+    if (call.kind == Call::kNote) return;
+    if (call.kind > static_cast<std::uint8_t>(Kind::kEnd)) throw Log::Unreadable();
+    receiver.take({.kind = static_cast<Kind>(call.kind),
+                   .number = records_++,
+                   .block = {call.user, call.seq, body, call.slot, call.snr_db, call.run, call.origin},
+                   .flags = {call.in_doubt != 0, call.may_repeat != 0},
+                   .next = call.next,
+                   .is_settled = call.is_settled != 0});
+  }
+
+ private:
+  std::map<std::pair<std::uint32_t, std::uint32_t>, upper::Entry> entries_;
+  std::uint64_t records_ = 0;
+};
+
+}  // namespace
+
+/// A log that has been claimed, replayed to its receiver, and begun anew.
+class LogWriter::Open {
+ public:
+  Open(const std::filesystem::path& folder, const std::function<Receiver&()>& make_receiver)
+      : log(folder), receiver(make_receiver()) {
+    bool is_restored = false;
+    log.read([&](Bytes body) {
+      if (std::exchange(is_restored, true)) return ledgers.play(body, receiver);
+      receiver.restore(ledgers.load(body));
+    });
+    if (!is_restored) receiver.restore({});
+    ledgers.save(log, receiver.checkpoint());
+  }
+
+  Log log;
+  Receiver& receiver;
+  Ledgers ledgers;
+};
+
+void LogWriter::begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries, Bytes checkpoint) {
+  Ledgers ledgers;
+  for (const upper::Entry& entry : entries) ledgers.put(entry);
+  Log::prepare(folder);
+  if (Log::exists(folder))
+    throw InputError(folder.string() + " has a log already, and cursors are imported once");
+  Log log(folder);
+  ledgers.save(log, checkpoint);
+}
+
+void LogWriter::claim() {
+  const std::scoped_lock lock(mutex_);
+  if (calls_ > 0 || is_finishing_)
+    throw InputError("a DurableApplication serves one run: make another for the next");
+  is_claimed_ = true;
+  wake_.notify_one();
+}
+
+std::optional<std::vector<upper::Entry>> LogWriter::ledger(int site) {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+  if (!found_) return std::nullopt;
+  return (*found_)[site];
+}
+
+void LogWriter::add(const Call& call, Bytes block) {
+  of_slot_.add(bytes_of(call), block);
+  ++calls_;
+}
+
+std::size_t LogWriter::unsynced() {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+  if (of_slot_.empty()) return calls_ - synced_calls_;
+  if (waiting_.empty()) {
+    std::swap(waiting_, of_slot_);
+  } else {
+    waiting_.add(of_slot_);
+  }
+  of_slot_.clear();
+  waiting_calls_ = calls_;
+  wake_.notify_one();
+  return calls_ - synced_calls_;
+}
+
+void LogWriter::finish() {
+  const std::scoped_lock lock(mutex_);
+  is_finishing_ = true;
+  wake_.notify_one();
+}
+
+void LogWriter::abandon() {
+  const std::scoped_lock lock(mutex_);
+  is_abandoned_ = true;
+  wake_.notify_one();
+}
+
+void LogWriter::run(const std::function<Receiver&()>& receiver) try {
+  {
+    std::unique_lock lock(mutex_);
+    wake_.wait(lock, [&] { return is_claimed_ || is_finishing_ || is_abandoned_; });
+    if (!is_claimed_ || is_abandoned_) return;
+  }
+  Log::prepare(folder_);
+  Open open(folder_, receiver);
+  auto found = open.ledgers.by_site();
+  {
+    const std::scoped_lock lock(mutex_);
+    found_ = std::move(found);
+  }
+  serve(open);
+} catch (...) {
+  const std::scoped_lock lock(mutex_);
+  failure_ = std::current_exception();
+}
+
+void LogWriter::serve(Open& open) {
+  // So that an idle claimant learns of its successor too.
+  constexpr std::chrono::seconds kBetweenChecks(1);
+  Batch batch;
+  for (bool is_last = false; !is_last; batch.clear()) {
+    std::unique_lock lock(mutex_);
+    wake_.wait_for(lock, kBetweenChecks, [&] { return !waiting_.empty() || is_finishing_ || is_abandoned_; });
+    if (is_abandoned_) return;
+    std::swap(batch, waiting_);
+    const std::uint64_t calls = waiting_calls_;
+    is_last = is_finishing_;
+    lock.unlock();
+    batch.empty() ? open.log.check_claim() : open.log.append(batch);
+    lock.lock();
+    synced_calls_ = calls;
+    lock.unlock();
+    batch.for_each([&](Bytes body) { open.ledgers.play(body, open.receiver); });
+    if (is_last || open.log.appended() > checkpoint_bytes_) open.ledgers.save(open.log, open.receiver.checkpoint());
+  }
+}
+
+}  // namespace ranpool::durable

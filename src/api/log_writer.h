@@ -1,0 +1,79 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "api/durable_application.h"
+#include "durable/frames.h"
+
+namespace ranpool::durable {
+
+/// Each frame of a log but the first: this, and the block's bytes.
+struct Call {
+  static constexpr std::uint8_t kNote = 0xFF;
+
+  upper::Entry entry;
+  Seq seq = 0;
+  Seq next = 0;
+  Slot slot = 0;
+  RunId run = 0;
+  RunId origin = 0;
+  UserId user = 0;
+  float snr_db = 0;
+  std::uint8_t kind = kNote;
+  std::uint8_t in_doubt = 0;
+  std::uint8_t may_repeat = 0;
+  std::uint8_t is_settled = 0;
+  std::uint32_t unused = 0;
+};
+static_assert(sizeof(Call) == 120, "the format has no padding");
+
+/// One claim of one log, and what passes between its thread and the pool's.
+class LogWriter {
+ public:
+  /// Throws InputError if the folder has a log.
+  static void begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries, Bytes checkpoint);
+
+  LogWriter(std::filesystem::path folder, std::size_t checkpoint_bytes)
+      : folder_(std::move(folder)), checkpoint_bytes_(checkpoint_bytes) {}
+
+  /// The log's thread. It waits for `claim`, and returns after `finish`, `abandon` or a failure.
+  void run(const std::function<Receiver&()>& receiver);
+
+  // For the pool's thread.
+  void claim();
+  void add(const Call& call, Bytes block);
+  std::uint64_t calls() const { return calls_; }
+  /// These two throw what the log's thread has.
+  std::optional<std::vector<upper::Entry>> ledger(int site);
+  std::size_t unsynced();
+  /// The thread is to sync what `unsynced` has passed it, and make a checkpoint.
+  void finish();
+  /// It is to stop as in a crash.
+  void abandon();
+
+ private:
+  class Open;
+
+  void serve(Open& open);
+
+  const std::filesystem::path folder_;
+  const std::size_t checkpoint_bytes_;
+  // The pool's thread has these two to itself.
+  Batch of_slot_;
+  std::uint64_t calls_ = 0;
+
+  std::mutex mutex_;  ///< for the rest. It is never held across a system call that could wait for a disk
+  std::condition_variable wake_;
+  bool is_claimed_ = false;
+  bool is_finishing_ = false;
+  bool is_abandoned_ = false;
+  std::optional<std::map<int, std::vector<upper::Entry>>> found_;
+  Batch waiting_;
+  std::uint64_t waiting_calls_ = 0;
+  std::uint64_t synced_calls_ = 0;
+  std::exception_ptr failure_;
+};
+
+}  // namespace ranpool::durable

@@ -1,0 +1,149 @@
+#include "api/logs.h"
+
+#include <deque>
+#include <thread>
+
+namespace ranpool::durable {
+namespace {
+
+// Both have a thread from the start, since `run_upper` may confine its caller, and any thread that it starts, to
+// one core.
+
+class OneLog final : public Logs {
+ public:
+  OneLog(std::filesystem::path folder, Receiver& receiver, std::size_t checkpoint_bytes)
+      : writer_(std::move(folder), checkpoint_bytes),
+        thread_([this, &receiver] { writer_.run([&]() -> Receiver& { return receiver; }); }) {}
+  ~OneLog() override { writer_.abandon(); }
+
+  void claim(int /*site*/) override { writer_.claim(); }
+  std::optional<std::vector<upper::Entry>> ledger(int site) override { return writer_.ledger(site); }
+  std::size_t unsynced() override { return writer_.unsynced(); }
+  void finish() override {
+    writer_.unsynced();
+    writer_.finish();
+    if (thread_.joinable()) thread_.join();
+    writer_.unsynced();
+  }
+
+ private:
+  void write(const Call& call, Bytes block) override { writer_.add(call, block); }
+
+  LogWriter writer_;
+  std::jthread thread_;
+};
+
+class SiteLogs final : public Logs {
+ public:
+  SiteLogs(std::filesystem::path folder, Receivers receivers, std::size_t checkpoint_bytes)
+      : folder_(std::move(folder)),
+        receivers_(std::move(receivers)),
+        checkpoint_bytes_(checkpoint_bytes),
+        starter_([this](const std::stop_token& stop) { start_threads(stop); }) {}
+  ~SiteLogs() override {
+    for (const auto& [site, claim] : claims_) claim->writer.abandon();
+  }
+
+  void claim(int site) override {
+    if (!starter_.joinable()) throw InputError("a DurableApplication serves one run: make another for the next");
+    release(site);
+    const auto made = std::make_shared<Claim>(folder_ / NodeId::site(site).name(), checkpoint_bytes_);
+    made->writer.claim();
+    claims_[site] = made;
+    const std::scoped_lock lock(mutex_);
+    to_start_.emplace_back(site, made);
+    wake_.notify_one();
+  }
+  bool has_lost(int site) override { return !claims_.contains(site); }
+  void release(int site) override {
+    const auto gone = claims_.extract(site);
+    if (!gone) return;
+    gone.mapped()->writer.abandon();
+    gone.mapped()->settled = UINT64_MAX;
+  }
+
+  std::optional<std::vector<upper::Entry>> ledger(int site) override try {
+    return has_lost(site) ? std::nullopt : claims_.at(site)->writer.ledger(site);
+  } catch (const ReplacedError&) {
+    release(site);
+    return std::nullopt;
+  }
+
+  std::size_t unsynced() override {
+    for (auto next = claims_.begin(); next != claims_.end();) {
+      const auto& [site, claim] = *next++;
+      try {
+        claim->settled = claim->writer.calls() - claim->writer.unsynced();
+      } catch (const ReplacedError&) {
+        release(site);
+      }
+    }
+    while (!unsynced_.empty() && unsynced_.front().second <= unsynced_.front().first->settled) unsynced_.pop_front();
+    return unsynced_.size();
+  }
+
+  void finish() override {
+    unsynced();
+    for (const auto& [site, claim] : claims_) claim->writer.finish();
+    starter_ = {};
+    unsynced();
+  }
+
+ private:
+  struct Claim {
+    Claim(std::filesystem::path folder, std::size_t checkpoint_bytes) : writer(std::move(folder), checkpoint_bytes) {}
+    LogWriter writer;
+    std::uint64_t settled = 0;  ///< its calls that are synced, or never will be
+  };
+
+  void write(const Call& call, Bytes block) override {
+    const std::shared_ptr<Claim>& claim = claims_.at(static_cast<int>(call.entry.site));
+    claim->writer.add(call, block);
+    unsynced_.emplace_back(claim, claim->writer.calls());
+  }
+
+  // It ends once all of its threads have.
+  void start_threads(const std::stop_token& stop) {
+    std::map<int, std::jthread> threads;
+    for (std::unique_lock lock(mutex_); wake_.wait(lock, stop, [&] { return !to_start_.empty(); }); lock.lock()) {
+      const int site = to_start_.front().first;
+      const std::shared_ptr<Claim> claim = to_start_.front().second;
+      to_start_.pop_front();
+      lock.unlock();
+      std::jthread& thread = threads[site];
+      thread = std::jthread([this, site, claim, last = std::move(thread)]() mutable {
+        // A site has one receiver at a time in this process.
+        last = {};
+        std::unique_ptr<Receiver> receiver;
+        claim->writer.run([&]() -> Receiver& {
+          receiver = receivers_(site);
+          if (!receiver) throw InputError("there is no receiver for " + NodeId::site(site).name());
+          return *receiver;
+        });
+      });
+    }
+  }
+
+  const std::filesystem::path folder_;
+  const Receivers receivers_;
+  const std::size_t checkpoint_bytes_;
+  std::map<int, std::shared_ptr<Claim>> claims_;  ///< that stand, by site
+  std::deque<std::pair<std::shared_ptr<Claim>, std::uint64_t>> unsynced_;  ///< each call, with its number there
+
+  std::mutex mutex_;
+  std::condition_variable_any wake_;
+  std::deque<std::pair<int, std::shared_ptr<Claim>>> to_start_;
+  std::jthread starter_;
+};
+
+}  // namespace
+
+std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver, std::size_t checkpoint_bytes) {
+  return std::make_unique<OneLog>(std::move(folder), receiver, checkpoint_bytes);
+}
+
+std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers, std::size_t checkpoint_bytes) {
+  return std::make_unique<SiteLogs>(std::move(folder), std::move(receivers), checkpoint_bytes);
+}
+
+}  // namespace ranpool::durable

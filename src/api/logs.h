@@ -1,0 +1,29 @@
+#pragma once
+
+#include "api/log_writer.h"
+
+namespace ranpool::durable {
+
+/// Where a DurableApplication's calls go. All of these are for the pool's thread, and are as its own.
+class Logs {
+ public:
+  virtual ~Logs() = default;
+
+  virtual void claim(int site) = 0;
+  virtual bool has_lost(int /*site*/) { return false; }
+  virtual void release(int /*site*/) {}
+  virtual std::optional<std::vector<upper::Entry>> ledger(int site) = 0;
+  void add(const Call& call, Bytes block = {}) { write(call, block); }
+  virtual std::size_t unsynced() = 0;
+  virtual void finish() = 0;
+
+ private:
+  virtual void write(const Call& call, Bytes block) = 0;
+};
+
+/// For all of one node's sites.
+std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver, std::size_t checkpoint_bytes);
+/// One for each site, in a folder of its own, which any node may claim.
+std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers, std::size_t checkpoint_bytes);
+
+}  // namespace ranpool::durable

@@ -1,0 +1,250 @@
+#include "upper/succession.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+
+namespace ranpool::upper {
+namespace {
+
+using node::Counter;
+
+// So that a node which fails soon after each start does not take its sites back each time.
+constexpr Slot kToProveItself = slot_at(millis(500));
+constexpr Slot kShortestAnnounceGap = 2;
+constexpr Slot kLongestAnnounceGap = slot_at(millis(50));
+
+}  // namespace
+
+Succession::Succession(const SiteLink::Shared& shared, const protocol::PoolMap& map, Seats& seats)
+    : shared_(shared),
+      context_(shared.context),
+      boots_(shared.boots),
+      map_(map),
+      seats_(seats),
+      attendance_(context_, boots_, shared.servers),
+      sites_(context_.settings.sites) {
+  for (int upper = 0; upper < context_.settings.uppers; ++upper)
+    duties_.push_back(&context_.host.duty(NodeId::upper(upper)));
+}
+
+bool Succession::on_followed(const protocol::Tenure& tenure) {
+  if (tenure.site >= sites_.size() || !protocol::is_plausible(tenure.first_slot)) return false;
+  Seat* seat = seat_of(tenure.site);
+  if (seat == nullptr || !tenure.excludes(seat->tenure())) return true;
+  sites_[tenure.site].highest = std::max(sites_[tenure.site].highest, tenure.term);
+  seat->yield(tenure.first_slot);
+  return true;
+}
+
+void Succession::drop_lost() {
+  for (auto& [site, seat] : seats_) {
+    if (!seat.has_claim() || !shared_.calls.application().has_lost(site)) continue;
+    seat.drop_ledger();
+    context_.host.turns().ask_to_read();
+  }
+}
+
+Seat* Succession::seat_of(int site) const {
+  const auto found = seats_.find(site);
+  return found == seats_.end() ? nullptr : &found->second;
+}
+
+int Succession::holder_of(int site) const {
+  const node::Holder& holder = sites_[site].stored.holder;
+  return holder.term != 0 ? holder.upper : context_.settings.upper_of_site(site);
+}
+
+Succession::Refusal Succession::refusal_of(const Site& its) const {
+  return {its.stored.value, its.stored.is_adopted, boots_.members().version};
+}
+
+// Its home is first. The others follow in a ring that each site enters elsewhere, so that they share the load.
+int Succession::rank_for(int site) const {
+  const int home = sites_[site].home;
+  if (home == self()) return 0;
+  const auto is_candidate = [&](int upper) { return upper != holder_of(site) && takes_sites(upper); };
+  int others = 1;
+  int before = 0;
+  for (int upper = 0; upper < context_.settings.uppers; ++upper) {
+    if (upper == home || upper == self() || !is_candidate(upper)) continue;
+    ++others;
+    before += upper < self() ? 1 : 0;
+  }
+  return (is_candidate(home) ? 1 : 0) + (before + site / context_.settings.uppers) % others;
+}
+
+bool Succession::wants(int site) const {
+  const Site& its = sites_[site];
+  const int holder = holder_of(site);
+  if (holder == self()) {
+    // Another start of this node may have the address.
+    return (seat_of(site) == nullptr || !seat_of(site)->has_claim()) &&
+           (its.stored.holder == its.at_start || attendance_.hears_any());
+  }
+  if (attendance_.fit_for() == 0 || !takes_sites(self()) || its.refusal == refusal_of(its)) return false;
+  const bool is_sent_away = duties_[holder]->is_leaving();
+  if (its.stored.holder.term == 0) {
+    // Its node shares no storage, or has yet to say. Then it takes the operator's word.
+    if (its.stored.number != 0 || (!is_sent_away && its.home == holder)) return false;
+  }
+  // One that is first may be cut off from the store.
+  if (const Slot absence = attendance_.absence_of(holder); absence >= Attendance::kGoneAfter)
+    return absence >= Attendance::kGoneAfter * (1 + rank_for(site));
+  if (is_sent_away) return rank_for(site) == 0;
+  return its.home == self() && (its.is_ordered || attendance_.fit_for() >= kToProveItself);
+}
+
+void Succession::read_store() {
+  const node::Turns& turns = context_.host.turns();
+  if (const std::uint64_t changes = turns.changes(); std::exchange(store_changes_, changes) == changes) return;
+  for (int site = 0; site < std::ssize(sites_); ++site) {
+    Site& its = sites_[site];
+    its.stored = turns.stored(site).value_or(node::Turn{});
+    if (!has_read_store_) its.at_start = its.stored.holder;
+  }
+  has_read_store_ = true;
+}
+
+void Succession::read_map() {
+  const node::Members& members = boots_.members();
+  const std::optional<node::MapVersion> last = std::exchange(map_version_, members.version);
+  if (last == members.version) return;
+  for (int site = 0; site < std::ssize(sites_); ++site) {
+    Site& its = sites_[site];
+    const auto moved = members.homes.find(site);
+    const int home = moved != members.homes.end() ? moved->second : context_.settings.upper_of_site(site);
+    if (std::exchange(its.home, home) != home) its.is_ordered = last && home == self();
+  }
+}
+
+void Succession::ask_for(int site) {
+  Site& its = sites_[site];
+  const node::Holder& holder = its.stored.holder;
+  if (holder.upper == self() && !is_own(holder) && its.claimed != 0 && holder.term > its.claimed) {
+    throw ReplacedError(fmt::format("another start of {} has taken site-{}. To take it back, start this one again",
+                                    context_.self.name(), site));
+  }
+  if (its.asked == its.stored && context_.host.turns().has_swap(site)) return;
+  its.asked = its.stored;
+  its.taken_from = holder;
+  its.taken_from.upper = holder_of(site);
+  node::Turn next = its.stored;
+  next.holder = {self(), context_.boot, std::max(holder.term, its.highest) + 1};
+  its.asked_term = next.holder.term;
+  context_.host.turns().swap(site, {its.stored, next});
+}
+
+void Succession::claim(int site) {
+  Site& its = sites_[site];
+  its.claimed = its.stored.holder.term;
+  its.highest = std::max(its.highest, its.claimed);
+  // Another node could not take it, and has given it back.
+  if (its.claimed != its.asked_term) its.taken_from = its.stored.holder;
+  its.is_ordered = false;
+  its.asked.reset();
+  its.refusal.reset();
+  seats_.try_emplace(site, shared_, site, map_.pair(site)).first->second.claim(its.claimed);
+}
+
+// Nobody has been told of this term, and its claim was on other storage. So the last holder has lost nothing.
+void Succession::give_back(Seat& seat) {
+  Site& its = sites_[seat.index()];
+  its.refusal = refusal_of(its);
+  seat.drop_ledger();
+  context_.host.log(
+      true, fmt::format("cannot take site-{0}: the application's storage lacks its latest ledger. If it is the "
+                        "same as upper-{1}'s and has been restored, run `ranpool pool adopt DIR site-{0}`",
+                        seat.index(), its.taken_from.upper));
+}
+
+void Succession::advance(Seat& seat) {
+  Site& its = sites_[seat.index()];
+  SiteLink& link = *seat.link();
+  link.follow_store();
+  const int last = its.taken_from.upper;
+  if (link.turn().is_stale()) {
+    if (last != self() && !link.turn().has_turn()) return give_back(seat);
+    ++stale_;
+    return;
+  }
+  // The last holder is fenced by now, so this one must not depend on the store any more.
+  const bool may_serve = link.turn().has_turn() || (last != self() && link.turn().is_latest(its.stored));
+  if (seat.serving() != nullptr || !may_serve) return;
+  const Slot next = slot_at(context_.now - context_.timing.submitted) + 1;
+  const bool is_planned = last != self() && attendance_.is_present(last);
+  seat.serve(is_planned || seat.sends(next) ? next + kHandoverSlots : next);
+  announce_at_ = announce_gap_ = 0;
+  if (last == self()) return;
+  context_.count(is_planned ? Counter::sites_moved_in : Counter::sites_taken_over);
+  context_.host.log(false, fmt::format("has taken site-{} from upper-{}{}", seat.index(), last,
+                                       is_planned ? "" : ", which is silent"));
+}
+
+void Succession::announce() {
+  if (std::exchange(boots_changes_, boots_.changes()) != boots_.changes()) announce_at_ = announce_gap_ = 0;
+  if (boots_.now() < announce_at_) return;
+  announce_gap_ = std::clamp(2 * announce_gap_, kShortestAnnounceGap, kLongestAnnounceGap);
+  announce_at_ = boots_.now() + announce_gap_;
+  for (const auto& [site, seat] : seats_) {
+    for (int server = 0; seat.serving() != nullptr && server < context_.settings.servers; ++server) {
+      // A spare may have no address.
+      if (boots_.of(server) != 0 || !boots_.is_idle(server))
+        shared_.servers.to(NodeId::server(server), site).add(seat.tenure());
+    }
+  }
+}
+
+void Succession::report() {
+  const node::Duty::Order order = duties_[self()]->order();
+  std::int64_t covered = 0;
+  std::int64_t refused = 0;
+  bool has_any = false;
+  for (int site = 0; site < std::ssize(sites_); ++site) {
+    const Site& its = sites_[site];
+    const Seat* seat = seat_of(site);
+    const bool is_served = seat != nullptr && seat->serving() != nullptr;
+    covered += is_served && its.home != self() && !duties_[its.home]->is_leaving() ? 1 : 0;
+    refused += its.refusal == refusal_of(its) ? 1 : 0;
+    has_any |= seat != nullptr || holder_of(site) == self();
+  }
+  context_.counters.set(Counter::sites_covered, covered);
+  context_.counters.set(Counter::sites_declined, refused);
+  if (node::Duty::is_to_leave(order) && !has_any) duties_[self()]->report_left(order);
+}
+
+void Succession::tick() {
+  read_store();
+  attendance_.tick(has_read_store_);
+  // Boots has no map before its first tick.
+  if (!has_read_store_ || boots_.now() == 0) return;
+  read_map();
+  node::Turns& turns = context_.host.turns();
+  // One a slot, so that the downlink of the sites that it has stays on time.
+  bool may_read = true;
+  for (int site = 0; site < std::ssize(sites_); ++site) {
+    Site& its = sites_[site];
+    if (is_own(its.stored.holder) && its.stored.holder.term > its.claimed) {
+      claim(site);
+    } else if (is_own(its.stored.holder) && its.refusal) {
+      node::Turn back = its.stored;
+      back.holder = {its.taken_from.upper, its.taken_from.boot, its.claimed + 1};
+      if (!turns.has_swap(site)) turns.swap(site, {its.stored, back});
+    } else if (wants(site)) {
+      ask_for(site);
+    } else if (its.asked) {
+      turns.withdraw(site, *std::exchange(its.asked, std::nullopt));
+    }
+    Seat* seat = seat_of(site);
+    if (seat == nullptr) continue;
+    if (may_read && seat->read_ledger()) may_read = its.taken_from.upper == self();
+    if (seat->link() != nullptr) advance(*seat);
+    if (!seat->is_vacant()) continue;
+    seats_.erase(site);
+    shared_.calls.application().release(site);
+  }
+  announce();
+  report();
+}
+
+}  // namespace ranpool::upper

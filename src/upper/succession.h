@@ -1,0 +1,89 @@
+#pragma once
+
+#include "upper/attendance.h"
+#include "upper/seat.h"
+
+namespace ranpool::upper {
+
+/// Takes and gives up sites, for a node whose application shares its storage.
+///
+/// To take one, it enters itself in the map's store for a new term, claims the ledger, and tells the servers
+/// and the site. The claim alone keeps two nodes from delivering. The store only keeps them from taking the
+/// claim from each other without end, so while it is away nothing moves and nothing stops.
+class Succession {
+ public:
+  /// From a planned takeover to its first downlink slot. The site names all of its users meanwhile.
+  static constexpr Slot kHandoverSlots = slot_at(millis(32));
+
+  /// The arguments, and what `shared` names, outlive it.
+  Succession(const SiteLink::Shared& shared, const protocol::PoolMap& map, Seats& seats);
+
+  Attendance& attendance() { return attendance_; }
+  /// A server's or the site's word of whom it follows. Returns whether it was good.
+  bool on_followed(const protocol::Tenure& tenure);
+  /// After each Calls::look, before anything is confirmed.
+  void drop_lost();
+  /// Once a slot. Throws ReplacedError if another start of this node has taken a site from it.
+  void tick();
+
+  bool has_read_store() const { return has_read_store_; }
+  /// The sites that are this node's own to serve, and whose ledgers are stale.
+  std::int64_t stale() const { return stale_; }
+
+ private:
+  /// What a node found when its storage lacked a site's latest ledger. It tries again once that changes.
+  struct Refusal {
+    std::uint64_t value = 0;
+    bool is_adopted = false;
+    node::MapVersion version = 0;
+    bool operator==(const Refusal&) const = default;
+  };
+  struct Site {
+    node::Turn stored;
+    node::Holder at_start;
+    node::Holder taken_from;
+    std::optional<node::Turn> asked;  ///< what the store had when this node asked for the site
+    node::Term asked_term = 0;
+    node::Term claimed = 0;           ///< the last that this life has
+    node::Term highest = 0;           ///< that it or a peer has known
+    int home = 0;
+    bool is_ordered = false;  ///< the map has given it to this node during this life
+    std::optional<Refusal> refusal;
+  };
+
+  int self() const { return context_.self.index(); }
+  bool is_own(const node::Holder& holder) const { return holder.upper == self() && holder.boot == context_.boot; }
+  Seat* seat_of(int site) const;
+  int holder_of(int site) const;
+  bool takes_sites(int upper) const { return attendance_.is_present(upper) && !duties_[upper]->is_leaving(); }
+  Refusal refusal_of(const Site& its) const;
+  /// How many nodes come before this one for the site, leaving out its holder.
+  int rank_for(int site) const;
+  bool wants(int site) const;
+  void read_store();
+  void read_map();
+  void ask_for(int site);
+  void claim(int site);
+  void advance(Seat& seat);
+  void give_back(Seat& seat);
+  void announce();
+  void report();
+
+  SiteLink::Shared shared_;
+  protocol::Context& context_;
+  const Boots& boots_;
+  const protocol::PoolMap& map_;
+  Seats& seats_;
+  Attendance attendance_;
+  std::vector<node::Duty*> duties_;  ///< by upper node
+  std::vector<Site> sites_;
+  std::uint64_t store_changes_ = 0;
+  std::uint64_t boots_changes_ = 0;
+  std::optional<node::MapVersion> map_version_;
+  bool has_read_store_ = false;
+  std::int64_t stale_ = 0;
+  Slot announce_at_ = 0;  ///< as Boots::now
+  Slot announce_gap_ = 0;
+};
+
+}  // namespace ranpool::upper
