@@ -41,6 +41,19 @@ groups:
         annotations:
           summary: "{{ $labels.node }} serves nobody until it has its ledgers and the pool map's store"
           description: "Its log says why the store is away. Otherwise its application has not answered or synced."
+      - alert: RanpoolSitesFailedOver
+        expr: ranpool_sites_covered > 0 or increase(ranpool_sites_taken_over_total[5m]) > 0
+        for: 10s
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has taken sites from an upper node that fell silent"
+          description: "Its log names that node. Start it, and the sites go back by themselves, or remove it from the pool map."
+      - alert: RanpoolSitesCannotMove
+        expr: ranpool_sites_declined > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} cannot take {{ $value }} sites, since its storage lacks their latest ledgers"
+          description: "They have no service if their last upper node is down. Give it the storage that the others have. If it has that, and that was restored, run `ranpool pool adopt`."
       - alert: RanpoolNodeReplaced
         expr: increase(ranpool_replaced_total[5m]) > 0
         labels: {severity: ticket}

@@ -141,6 +141,36 @@ TEST_F(Durable, ReplaysWhatCameAfterTheLastCheckpoint) {
   EXPECT_EQ(third.next, 7);
 }
 
+TEST_F(Durable, AClaimOfSharedStorageFencesOneSiteAndLeavesTheOthers) {
+  const Receivers counters = [](int /*site*/) { return std::make_unique<Counter>(); };
+  const auto save = [](upper::Application& application, Seq seq) {
+    const Image bytes = block_of(seq);
+    application.deliver({.seq = seq, .bytes = bytes}, entry_after(seq + 1), 0);
+    sync(application);
+  };
+  DurableApplication first(folder, counters);
+  DurableApplication second(folder, counters);
+  EXPECT_TRUE(first.shares_storage());
+  start(first);
+  start(first, 1);
+  save(first, 0);
+  EXPECT_THAT(start(second), ElementsAre(entry_after(1)));
+
+  save(first, 1);
+  first.note({1, 0, {7}}, 0);
+  sync(first);
+  EXPECT_TRUE(first.has_lost(0));
+  EXPECT_FALSE(first.has_lost(1));
+
+  save(second, 1);
+  save(second, 2);
+  EXPECT_THAT(start(first), ElementsAre(entry_after(3)));
+  EXPECT_FALSE(first.has_lost(0));
+  EXPECT_THAT(start(second, 1), ElementsAre(upper::Entry{1, 0, {7}}));
+  first.finish();
+  second.finish();
+}
+
 TEST_F(Durable, PassesOnEveryKindOfCallAndKeepsEachSitesLatestEntries) {
   struct Keeper final : Receiver {
     void restore(Bytes /*saved*/) override {}

@@ -23,6 +23,22 @@ def synced_and_later_calls(records: Iterable[Record]) -> list[Record]:
     return calls
 
 
+def shared_calls(nodes: Iterable[list[Record]]) -> list[Record]:
+    """Of applications that share their storage. Several may have taken a call, and must agree on it."""
+    calls: dict[tuple[int, int], Record] = {}
+    for records in nodes:
+        name = (-1, -1)
+        for record in records:
+            if record.kind == "number":
+                name = record.place, record.value
+            elif record.kind in CALLS:
+                known = calls.setdefault(name, record)
+                if known._replace(time=0) != record._replace(time=0):
+                    raise AssertionError(f"site-{name[0]} has two calls of number {name[1]}: {known}; {record}")
+                calls[name] = min(known, record)
+    return [calls[name] for name in sorted(calls)]
+
+
 def user_of(record: Record) -> User:
     return record.place, generation_of(record.seq) - (record.kind == "end")
 

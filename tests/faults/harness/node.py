@@ -39,6 +39,7 @@ SITE_KNOBS: dict[str, Word] = {
 }
 APPLICATION_KNOBS: dict[str, Word] = {
     "sync_slots": 4,  # between syncs; 0 stalls them
+    "shared": "",  # a folder: it is then the library's DurableApplication, with a log there for each site
     "most_entries": 65536,
     "downlink": 1,  # a block in each slot, for the places in turn
     "blank_slots": 0,  # it asks to be told of them, from its next start on

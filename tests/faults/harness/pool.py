@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from .host import Host
-from .judge import Ledger, synced_and_later_calls
+from .judge import Ledger, shared_calls, synced_and_later_calls
 from .network import OPERATOR, Network
 from .node import Node
 from .records import count_of, generation_of
@@ -373,6 +373,8 @@ class Pool:
         # Only then is it known what they have lost.
         self.until("the applications start", lambda: not any(upper.is_starting() for upper in self.uppers))
         applications = [upper.storage_records() for upper in self.uppers]
+        if self.upper.knobs.get("shared"):
+            applications = [shared_calls(node.record.read() for node in self.nodes if node.kind == "upper")]
         return Ledger(applications, [node.record.read() for node in self.nodes if node.kind == "site"])
 
     def settle(self, all_before: float = 0) -> Ledger:

@@ -12,6 +12,7 @@
 | recovered | an application | value: the payload's digest; slot: the sum of IN_DOUBT and MAY_REPEAT |
 | gap, given_up | an application | value: `next` |
 | end | an application | seq: the first of the generation after its user's; value: it is settled |
+| number | one that shares storage | place: the site; value: the number of the call that it notes next |
 | submit | an application | place: the carrier; value: the block's place; seq: its attached user's first |
 | blank | an application | place: the carrier; value: it is certain |
 | turned, returned | both | it has read its knobs; its run call has returned |

@@ -4,8 +4,10 @@
 #include <sys/file.h>
 
 #include <fstream>
+#include <mutex>
 #include <random>
 
+#include "api/durable_application.h"
 #include "faults/programs/program.h"
 #include "upper/import.h"
 
@@ -66,6 +68,11 @@ class Lock {
  private:
   int file_;
 };
+
+void note_block(const Program& program, std::string_view kind, const upper::Block& block, upper::Flags flags) {
+    program.note(kind, block.user, block.seq, digest(block.bytes.first(block.bytes.size() - kCheckBytes)),
+                  (flags.in_doubt ? 1 : 0) + (flags.may_repeat ? 2 : 0));
+}
 
 class Recorder final : public upper::Application {
  public:
@@ -146,6 +153,8 @@ class Recorder final : public upper::Application {
   void attached(const upper::User& user) override { attached_[user.place] = user.generation; }
 
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
+    // As a mere sender it is asked nothing else.
+    if (now_.claim == 0) program_.read_knobs();
     if (program_.whole("downlink") == 0) return {};
     const fapi::PuschPdu pdu = downlink_of(network_, carrier, slot);
     bytes_ = payload_of(pdu.seq, pdu.rb_size, pdu.mcs_index);
@@ -169,8 +178,7 @@ class Recorder final : public upper::Application {
   }
 
   void take(std::string_view kind, const upper::Block& block, upper::Flags flags, const upper::Entry& entry) {
-    program_.note(kind, block.user, block.seq, digest(block.bytes.first(block.bytes.size() - kCheckBytes)),
-                  (flags.in_doubt ? 1 : 0) + (flags.may_repeat ? 2 : 0));
+    note_block(program_, kind, block, flags);
     called(entry);
   }
 
@@ -191,9 +199,42 @@ class Recorder final : public upper::Application {
   upper::DownlinkBlock block_;
 };
 
+/// Notes a site's records as Recorder does its calls, each after its number.
+class SiteRecorder final : public Receiver {
+ public:
+  SiteRecorder(const Program& program, int site) : program_(program), site_(site) {}
+
+  void restore(Bytes /*checkpoint*/) override {}
+  std::vector<std::uint8_t> checkpoint() override { return {}; }
+  void take(const Record& record) override {
+    constexpr std::array kKinds = {"deliver", "in_doubt", "recovered", "gap", "given_up", "end"};
+    static std::mutex in_pairs;
+    const std::scoped_lock lock(in_pairs);
+    program_.note("number", site_, 0, record.number);
+    const char* kind = kKinds.at(static_cast<std::size_t>(record.kind));
+    const upper::Block& block = record.block;
+    if (record.kind == Record::Kind::kEnd) {
+      program_.note(kind, block.user, first_seq(generation_of(block.seq) + 1), record.is_settled ? 1 : 0);
+    } else if (block.bytes.empty()) {
+      program_.note(kind, block.user, block.seq, record.next);
+    } else {
+      note_block(program_, kind, block, record.flags);
+    }
+  }
+
+ private:
+  const Program& program_;
+  int site_;
+};
+
 void live(Program& program, const Pool& pool) {
   Recorder recorder(program, pool.network());
-  pool.run_upper(program.whole("index"), recorder, program.options());
+  if (program.text("shared").empty()) return pool.run_upper(program.whole("index"), recorder, program.options());
+  DurableApplication application(program.text("shared"), [&](int site) { return std::make_unique<SiteRecorder>(program, site); },
+                                 {.sender = &recorder, .checkpoint_bytes = 1 << 16});
+  program.note("start");
+  pool.run_upper(program.whole("index"), application, program.options());
+  application.finish();
 }
 
 }  // namespace

@@ -1,0 +1,207 @@
+"""Upper nodes that share their application's storage take over each other's sites.
+
+How long that takes is printed here, and asserted in tests/sim/failover_of_uppers_test.cpp.
+"""
+
+from itertools import pairwise
+
+from harness import FaultTest, Node, Pool, now, ranpool
+from harness.system import ROOT
+from harness.tools import read_json
+
+STORAGE = ROOT / "storage"
+
+
+def sharing(uppers: int = 2) -> Pool:
+    pool = Pool(sites=uppers, uppers=uppers, etcd=True)
+    for upper in pool.uppers:
+        upper.turn(shared=STORAGE)
+    for site in pool.sites:
+        site.turn(leave=0.002)
+    return pool
+
+
+def expect_served_by(pool: Pool, upper: Node, site: Node) -> None:
+    since, index = now(), int(site.index)
+
+    def is_served() -> bool:
+        taken = [call for call in upper.records("number", since=since) if call.place == index]
+        sent = {one.slot for one in upper.records("submit", since=since) if one.place == index}
+        return len(taken) > 50 and len(sent & {one.slot for one in site.records("air", since=since)}) > 50
+
+    pool.expect(f"{upper} has the uplink and the downlink of {site}", is_served)
+
+
+def judge(pool: Pool, since: float) -> None:
+    until = now()
+    ledger = pool.judge()
+    places = int(str(pool.settings["carrier.users"]))
+    for index, site in enumerate(pool.sites):
+        aired = [one for one in site.records("air") if one.time < until]
+        blank = [b.slot - a.slot - 1 for a, b in pairwise(aired) if b.time > since and b.slot > a.slot + 1]
+        times = sorted(call.time for call in ledger.delivered.values() if call.place // places == index)
+        pause_s = max(b - a for a, b in pairwise(times) if since < b < until)
+        print(f"{site}: runs of blank slots {blank}, and at most {pause_s * 1000:.1f} ms between deliveries")
+
+
+class UpperFailover(FaultTest):
+    def start(self, pool: Pool) -> Pool:
+        self.serving(pool)
+        for upper, site in zip(pool.uppers, pool.sites, strict=True):
+            expect_served_by(pool, upper, site)
+        return pool
+
+    def test_killed_upper_node_loses_its_sites_and_gets_them_back(self) -> None:
+        pool, since = self.start(sharing()), now()
+        first, second = pool.uppers
+        pool.kill(first)
+        expect_served_by(pool, second, pool.site)
+        self.assertEqual(second.metric("sites_covered"), 1)
+        self.assertIn("upper-1 has sites 0-1", pool.command("status").output)
+        pool.start(first)
+        expect_served_by(pool, first, pool.site)
+        pool.expect("it covers for nobody", lambda: second.metric("sites_covered") == 0)
+        judge(pool, since)
+
+    def test_paused_upper_node_is_fenced_when_it_wakes(self) -> None:
+        pool, since = self.start(sharing()), now()
+        first, second = pool.uppers
+        pool.pause(first)
+        expect_served_by(pool, second, pool.site)
+        pool.cut_from_etcd(first)
+        pool.resume(first)
+        pool.expect("it gives the site up", lambda: first.metric("sites_held") == 0)
+        expect_served_by(pool, second, pool.site)
+        judge(pool, since)
+
+    def test_unplugged_upper_node_writes_on_and_is_fenced(self) -> None:
+        pool, since = self.start(sharing()), now()
+        first, second = pool.uppers
+        pool.unplug(first)
+        expect_served_by(pool, second, pool.site)
+        pool.plug(first)
+        expect_served_by(pool, first, pool.site)
+        judge(pool, since)
+
+    def test_site_is_moved_to_another_upper_node_and_back(self) -> None:
+        pool, since = self.start(sharing()), now()
+        for upper in reversed(pool.uppers):
+            pool.command("move", pool.site, upper, "--wait", 60)
+            expect_served_by(pool, upper, pool.site)
+        judge(pool, since)
+
+    def test_upper_node_is_drained_removed_and_added(self) -> None:
+        pool, since = self.start(sharing()), now()
+        first, second = pool.uppers
+        pool.drain(first)
+        self.assertEqual(pool.stop(first), [0])
+        pool.command("remove", first)
+        expect_served_by(pool, second, pool.site)
+        self.assertEqual(second.metric("sites_covered"), 0)
+        self.assertIn("no upper node in service", pool.command("drain", second, check=False).output)
+        self.assertIn("add it first", pool.command("move", pool.site, first, check=False).output)
+        pool.add(first)
+        pool.start(first)
+        expect_served_by(pool, first, pool.site)
+        judge(pool, since)
+
+    def test_site_and_servers_restart_while_their_upper_node_is_dead(self) -> None:
+        pool = self.start(sharing())
+        first, second = pool.uppers
+        pool.kill(first)
+        expect_served_by(pool, second, pool.site)
+        assert pool.etcd
+        pool.etcd.stop()
+        for node in pool.site, *pool.servers:
+            pool.kill(node)
+            pool.start(node)
+            pool.until("it runs", node.metrics)
+            expect_served_by(pool, second, pool.site)
+        pool.judge()
+
+    def test_move_waits_for_etcd_and_traffic_goes_on(self) -> None:
+        pool, since = self.start(sharing()), now()
+        first, second = pool.uppers
+        assert pool.etcd
+        heal = pool.cut_from_etcd(second)
+        pool.command("move", pool.site, second)
+        pool.etcd.stop()
+        heal()
+        expect_served_by(pool, first, pool.site)
+        self.assertEqual(pool.command("move", pool.site, second, check=False).status, 3)
+        pool.etcd.start()
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.command("move", pool.site, second, "--wait", 60)
+        expect_served_by(pool, second, pool.site)
+        judge(pool, since)
+
+    def test_failover_waits_for_etcd_and_the_uplink_is_kept(self) -> None:
+        pool = self.start(sharing())
+        first, second = pool.uppers
+        assert pool.etcd
+        pool.etcd.stop()
+        pool.kill(first)
+        pool.expect_service(200)
+        expect_served_by(pool, second, pool.sites[1])
+        pool.etcd.start()
+        expect_served_by(pool, second, pool.site)
+        pool.judge()
+
+    def test_successor_dies_in_the_middle_of_a_drain(self) -> None:
+        pool, since = self.start(sharing(3)), now()
+        first, *others = pool.uppers
+        pool.command("drain", first)
+        pool.until("one takes the site", lambda: any(one.metric("sites_held") == 2 for one in others))
+        survivor, victim = sorted(others, key=lambda one: one.metric("sites_held"))
+        pool.kill(victim)
+        pool.drain(first)
+        for site in pool.sites:
+            expect_served_by(pool, survivor, site)
+        judge(pool, since)
+
+    def test_upper_node_with_other_storage_declines_a_site(self) -> None:
+        pool = sharing()
+        first, second = pool.uppers
+        second.turn(shared=ROOT / "other-storage")
+        self.start(pool)
+        since = now()
+        pool.command("move", pool.site, second)
+        pool.expect("it declines", lambda: second.metric("sites_declined") == 1)
+        pool.expect("it gives it back", lambda: "upper-0 has sites 0" in pool.command("status").output)
+        expect_served_by(pool, first, pool.site)
+        self.assertEqual([call for call in second.records("number") if call.place == 0], [])
+        judge(pool, since)
+
+    def test_application_that_shares_nothing_is_never_failed_over(self) -> None:
+        pool = self.serving(Pool(sites=2, uppers=2, etcd=True))
+        first, second = pool.uppers
+        for ran in pool.command("move", pool.site, second, check=False), pool.command("drain", first, check=False):
+            self.assertEqual(ran.status, 2)
+            self.assertIn("does not share its storage", ran.output)
+        pool.kill(first)
+        pool.serve(300)
+        self.assertEqual(second.metric("sites_held"), 1)
+        pool.start(first)
+        pool.judge()
+
+    def test_reference_application_fails_over_and_is_checked(self) -> None:
+        load = {"traffic.uplink_load": 0.1, "traffic.downlink_load": 0.1}
+        pool = self.use(Pool(sites=2, uppers=2, etcd=True, rig=("site", "upper"), settings=load))
+        STORAGE.mkdir()
+        for upper in pool.uppers:
+            (upper.folder / "shared-ledgers").symlink_to(STORAGE)
+        first, second = pool.uppers
+        pool.start()
+        pool.until("both deliver", lambda: all(one.metric("delivered_total") > 50 for one in pool.uppers))
+        pool.kill(first)
+        pool.expect("the other has both sites", lambda: second.metric("sites_serving") == 2)
+        pool.start(first)
+        pool.expect("the site goes back", lambda: first.metric("sites_serving") == 1)
+        acked = pool.site.metric("acked_total")
+        pool.until("50 ACKs", lambda: pool.site.metric("acked_total") >= acked + 50)
+        for nodes in pool.sites, pool.running():
+            pool.stop(*nodes)
+        ranpool("gather", *pool.folders(), "--out", "run")
+        ran = ranpool("check", "run", check=False)
+        promises = read_json("run/report.json")["promises"]
+        self.assertLessEqual({name for name, held in promises.items() if not held}, {"on_time"}, ran.output)
