@@ -345,7 +345,8 @@ bool Places::judge(const Census::Answers& answers, bool is_settled) {
 void Places::end_settled() {
   for (auto next = doubts_.begin(); next != doubts_.end();) {
     const Name name = (next++)->first;
-    if (name.second >= ledger_.head().base) continue;
+    // Only a run that is not settled can have marked more, and the servers may hold that.
+    if (name.second >= ledger_.head().base || find(name)->cursor() < find(name)->mark()) continue;
     find(name)->skip(std::nullopt, true, true);
     tidy(name);
   }

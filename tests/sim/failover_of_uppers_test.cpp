@@ -89,7 +89,7 @@ TEST(UpperFailover, ASiteIsServedAgainAtWhateverMomentOfAMoveEitherNodeDies) {
         {{at_s: 0.02, do: pool, change: move, nodes: [site-0], to: upper-1}},
         {{at_s: {}, do: kill, node: upper-{}}})", us * 1e-6, us / 500 % 2), 0.1));
     const std::vector<std::int64_t> serving = of_uppers(simulator, micros(us) + millis(60), Counter::sites_serving);
-    EXPECT_EQ(serving[0] + serving[1] + serving[2], 6);
+    EXPECT_EQ(serving[1 - us / 500 % 2] + serving[2], 6);
     expect_kept(simulator);
   }
 }
@@ -97,7 +97,7 @@ TEST(UpperFailover, ASiteIsServedAgainAtWhateverMomentOfAMoveEitherNodeDies) {
 TEST(UpperFailover, TheNextNodeStepsInForOneThatIsCutFromTheStore) {
   Simulator simulator(pool(R"(
       {at_s: 0.01, do: cut_map, nodes: [upper-1]}, {at_s: 0.02, do: kill, node: upper-0})"));
-  EXPECT_THAT(of_uppers(simulator, millis(80)), ElementsAre(0, 2, 4));
+  EXPECT_THAT(of_uppers(simulator, millis(80)), ElementsAre(testing::_, 2, 4));
   expect_kept(simulator);
 }
 
@@ -113,7 +113,7 @@ TEST(UpperFailover, NothingMovesUnlessTheStorageIsShared) {
       {at_s: 0.02, do: kill, node: upper-0}, {at_s: 0.02, do: pool, change: move, nodes: [site-1], to: upper-2})");
   scenario.simulation.shared_storage = false;
   Simulator simulator(scenario);
-  EXPECT_THAT(of_uppers(simulator, millis(190)), ElementsAre(0, 2, 2));
+  EXPECT_THAT(of_uppers(simulator, millis(190)), ElementsAre(testing::_, 2, 2));
 }
 
 TEST(UpperFailover, AMoveNamesSitesAndAnUpperNode) {

@@ -197,7 +197,7 @@ void Estate::note_who_is_cut_off() {
 void Estate::operate() {
   for (Host& one : hosts_) {
     one.look();
-    if (one.counter(node::Counter::sites_declined) > 0) adopt(one.id());
+    if (one.is_alive() && one.counter(node::Counter::sites_declined) > 0) adopt(one.id());
     if (!one.would_exit()) continue;
     if (one.memory() != nullptr) one.memory()->has_handed_over = true;
     one.kill();
