@@ -5,7 +5,7 @@ duration_s: 2
 sites: 24
 pool: {servers: 4, cores_per_server: 4, uppers: 4, held_mb: 8}
 fronthaul: {gbps: 10}
-simulation: {phy: modelled}
+simulation: {shared_storage: false, phy: modelled}
 traffic: {site_skew: 0}
 seed: 77005
 events:

@@ -8,7 +8,7 @@ duration_s: 0.8
 carrier: {users: 4096}
 pool: {servers: 3, uppers: 2, cores_per_server: 1}
 fronthaul: {gbps: 1.7}
-simulation: {phy: modelled}
+simulation: {shared_storage: false, phy: modelled}
 traffic: {uplink_load: 0.008, downlink_load: 0.005, user_stay_s: 0.5, site_skew: 0}
 events:
   - {at_s: 0.1, do: kill, node: upper-0, for_s: 0.6}

@@ -76,6 +76,7 @@ traffic:
   file_user: 0
   file_prbs: 16
 simulation:
+  shared_storage: false
   phy: modelled
   bundles: true
   core_stalls: false

@@ -75,6 +75,7 @@ traffic:
   file_user: 0
   file_prbs: 16
 simulation:
+  shared_storage: false
   phy: modelled
   bundles: false
   core_stalls: false
