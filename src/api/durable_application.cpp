@@ -73,10 +73,12 @@ DurableApplication::DurableApplication(const std::filesystem::path& folder, Rece
   logs_ = durable::one_log(std::filesystem::absolute(folder), receiver, options.checkpoint_bytes);
 }
 
-DurableApplication::DurableApplication(const std::filesystem::path& folder, Receivers receivers, const SharedOptions& options)
+DurableApplication::DurableApplication(const std::filesystem::path& folder, Receivers receivers,
+                                       const SharedOptions& options)
     : sender_(sender_in({options.sender})), shares_storage_(true) {
   Log::prepare(folder);
-  logs_ = durable::site_logs(std::filesystem::absolute(folder), std::move(receivers), options.checkpoint_bytes);
+  logs_ =
+      durable::site_logs(std::filesystem::absolute(folder), std::move(receivers), options.checkpoint_bytes);
 }
 
 DurableApplication::~DurableApplication() = default;
@@ -119,10 +121,10 @@ void DurableApplication::given_up(const upper::Range& range, const upper::Entry&
 void DurableApplication::end(const upper::User& user, bool is_settled, const upper::Entry& entry,
                              Nanos /*now*/) {
   logs_->add({.entry = entry,
-                .seq = first_seq(user.generation),
-                .user = user.place,
-                .kind = static_cast<std::uint8_t>(Kind::kEnd),
-                .is_settled = static_cast<std::uint8_t>(is_settled)});
+              .seq = first_seq(user.generation),
+              .user = user.place,
+              .kind = static_cast<std::uint8_t>(Kind::kEnd),
+              .is_settled = static_cast<std::uint8_t>(is_settled)});
 }
 
 void DurableApplication::note(const upper::Entry& entry, Nanos /*now*/) { logs_->add({.entry = entry}); }

@@ -48,12 +48,12 @@ struct DurableOptions {
   std::size_t checkpoint_bytes = std::size_t{64} << 20;  ///< of the log, between checkpoints
 };
 
-/// Makes the receiver of one site, each time that this node takes the site. It and each receiver are called on
-/// that site's own thread, and the receiver is destroyed there once the site has moved on.
+/// Makes the receiver of one site, each time that this node takes the site. It and each receiver are called
+/// on that site's own thread, and the receiver is destroyed there once the site has moved on.
 ///
-/// The last node's receiver may still take a few records, or make a checkpoint, while the next one is restored.
-/// It takes only records that the next one gets too, under the same numbers. So write each record's effects under
-/// its site and number, where writing them again changes nothing.
+/// The last node's receiver may still take a few records, or make a checkpoint, while the next one is
+/// restored. It takes only records that the next one gets too, under the same numbers. So write each record's
+/// effects under its site and number, where writing them again changes nothing.
 using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
 
 struct SharedOptions {
@@ -77,9 +77,10 @@ class DurableApplication final : public upper::Application {
   /// Makes the folder if need be, but not its parent. The receiver and the sender outlive it.
   DurableApplication(const std::filesystem::path& folder, Receiver& receiver,
                      const DurableOptions& options = {});
-  /// For a folder that all upper nodes share, so that they take over each other's sites. It has a log for each
-  /// site, in `site-N`. A claim or a restore of one takes only that site from the run.
-  DurableApplication(const std::filesystem::path& folder, Receivers receivers, const SharedOptions& options = {});
+  /// For a folder that all upper nodes share, so that they take over each other's sites. It has a log for
+  /// each site, in `site-N`. A claim or a restore of one takes only that site from the run.
+  DurableApplication(const std::filesystem::path& folder, Receivers receivers,
+                     const SharedOptions& options = {});
   DurableApplication(const DurableApplication&) = delete;
   DurableApplication& operator=(const DurableApplication&) = delete;
   /// Without `finish`, it is as a crash.

@@ -103,7 +103,8 @@ class LogWriter::Open {
   Ledgers ledgers;
 };
 
-void LogWriter::begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries, Bytes checkpoint) {
+void LogWriter::begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries,
+                          Bytes checkpoint) {
   Ledgers ledgers;
   for (const upper::Entry& entry : entries) ledgers.put(entry);
   Log::prepare(folder);
@@ -196,7 +197,8 @@ void LogWriter::serve(Open& open) {
     synced_calls_ = calls;
     lock.unlock();
     batch.for_each([&](Bytes body) { open.ledgers.play(body, open.receiver); });
-    if (is_last || open.log.appended() > checkpoint_bytes_) open.ledgers.save(open.log, open.receiver.checkpoint());
+    if (is_last || open.log.appended() > checkpoint_bytes_)
+      open.ledgers.save(open.log, open.receiver.checkpoint());
   }
 }
 

@@ -33,7 +33,8 @@ static_assert(sizeof(Call) == 120, "the format has no padding");
 class LogWriter {
  public:
   /// Throws InputError if the folder has a log.
-  static void begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries, Bytes checkpoint);
+  static void begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries,
+                        Bytes checkpoint);
 
   LogWriter(std::filesystem::path folder, std::size_t checkpoint_bytes)
       : folder_(std::move(folder)), checkpoint_bytes_(checkpoint_bytes) {}

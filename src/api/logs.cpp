@@ -6,8 +6,8 @@
 namespace ranpool::durable {
 namespace {
 
-// Both have a thread from the start, since `run_upper` may confine its caller, and any thread that it starts, to
-// one core.
+// Both have a thread from the start, since `run_upper` may confine its caller, and any thread that it starts,
+// to one core.
 
 class OneLog final : public Logs {
  public:
@@ -45,7 +45,8 @@ class SiteLogs final : public Logs {
   }
 
   void claim(int site) override {
-    if (!starter_.joinable()) throw InputError("a DurableApplication serves one run: make another for the next");
+    if (!starter_.joinable())
+      throw InputError("a DurableApplication serves one run: make another for the next");
     release(site);
     const auto made = std::make_shared<Claim>(folder_ / NodeId::site(site).name(), checkpoint_bytes_);
     made->writer.claim();
@@ -78,7 +79,8 @@ class SiteLogs final : public Logs {
         release(site);
       }
     }
-    while (!unsynced_.empty() && unsynced_.front().second <= unsynced_.front().first->settled) unsynced_.pop_front();
+    while (!unsynced_.empty() && unsynced_.front().second <= unsynced_.front().first->settled)
+      unsynced_.pop_front();
     return unsynced_.size();
   }
 
@@ -91,7 +93,8 @@ class SiteLogs final : public Logs {
 
  private:
   struct Claim {
-    Claim(std::filesystem::path folder, std::size_t checkpoint_bytes) : writer(std::move(folder), checkpoint_bytes) {}
+    Claim(std::filesystem::path folder, std::size_t checkpoint_bytes)
+        : writer(std::move(folder), checkpoint_bytes) {}
     LogWriter writer;
     std::uint64_t settled = 0;  ///< its calls that are synced, or never will be
   };
@@ -105,7 +108,8 @@ class SiteLogs final : public Logs {
   // It ends once all of its threads have.
   void start_threads(const std::stop_token& stop) {
     std::map<int, std::jthread> threads;
-    for (std::unique_lock lock(mutex_); wake_.wait(lock, stop, [&] { return !to_start_.empty(); }); lock.lock()) {
+    for (std::unique_lock lock(mutex_); wake_.wait(lock, stop, [&] { return !to_start_.empty(); });
+         lock.lock()) {
       const int site = to_start_.front().first;
       const std::shared_ptr<Claim> claim = to_start_.front().second;
       to_start_.pop_front();
@@ -128,7 +132,8 @@ class SiteLogs final : public Logs {
   const Receivers receivers_;
   const std::size_t checkpoint_bytes_;
   std::map<int, std::shared_ptr<Claim>> claims_;  ///< that stand, by site
-  std::deque<std::pair<std::shared_ptr<Claim>, std::uint64_t>> unsynced_;  ///< each call, with its number there
+  std::deque<std::pair<std::shared_ptr<Claim>, std::uint64_t>>
+      unsynced_;  ///< each call, with its number there
 
   std::mutex mutex_;
   std::condition_variable_any wake_;
@@ -138,11 +143,13 @@ class SiteLogs final : public Logs {
 
 }  // namespace
 
-std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver, std::size_t checkpoint_bytes) {
+std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver,
+                              std::size_t checkpoint_bytes) {
   return std::make_unique<OneLog>(std::move(folder), receiver, checkpoint_bytes);
 }
 
-std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers, std::size_t checkpoint_bytes) {
+std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers,
+                                std::size_t checkpoint_bytes) {
   return std::make_unique<SiteLogs>(std::move(folder), std::move(receivers), checkpoint_bytes);
 }
 

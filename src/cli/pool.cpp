@@ -131,11 +131,13 @@ void print_turns(const membership::TurnBook& book, int sites) {
   }
 }
 
-void print_holders(const membership::TurnBook& book, const Roster& roster, const protocol::Settings& settings) {
+void print_holders(const membership::TurnBook& book, const Roster& roster,
+                   const protocol::Settings& settings) {
   for (int upper = 0; upper < settings.uppers && settings.uppers > 1; ++upper) {
     const auto has = [&](int site) { return book.upper_of(site, settings) == upper; };
     const std::string held = numbers_where(settings.sites, has);
-    const std::string due = numbers_where(settings.sites, [&](int site) { return !has(site) && roster.home_of(site) == upper; });
+    const std::string due =
+        numbers_where(settings.sites, [&](int site) { return !has(site) && roster.home_of(site) == upper; });
     fmt::print("{} has {}{}\n", NodeId::upper(upper).name(), held.empty() ? "no site" : "sites " + held,
                due.empty() ? "" : "; its own that are elsewhere: " + due);
   }
@@ -147,7 +149,8 @@ membership::TurnBook read_turns(const Options& options, const protocol::Settings
 }
 
 /// All of them if none is named.
-std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings, const membership::TurnBook& book) {
+std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings,
+                          const membership::TurnBook& book) {
   std::set<int> sites;
   for (int site = 0; names.empty() && site < settings.sites; ++site) sites.insert(site);
   for (const std::string& name : names) {
@@ -211,8 +214,9 @@ void require_shared_storage(const Options& options, const Pool& pool, const std:
   const std::set<int> sites = sites_named(nodes, pool.settings, book);
   for (const auto& [site, turn] : book.turns) {
     if (!sites.contains(site) || turn.holder.term != 0) continue;
-    throw InputError(fmt::format("the application of upper-{} does not share its storage, so no site can move to it or from it",
-                                 book.upper_of(site, pool.settings)));
+    throw InputError(fmt::format(
+        "the application of upper-{} does not share its storage, so no site can move to it or from it",
+        book.upper_of(site, pool.settings)));
   }
 }
 
@@ -230,7 +234,8 @@ void check_wait(const Options& options) {
 void move_sites(const Options& options) {
   using Clock = std::chrono::steady_clock;
   check_wait(options);
-  if (options.nodes.size() < 2) throw InputError("name the sites, and then the upper node that is to have them");
+  if (options.nodes.size() < 2)
+    throw InputError("name the sites, and then the upper node that is to have them");
   const Pool pool(options.folder);
   require_one_map(options, pool);
   std::vector<NodeId> sites;
@@ -253,11 +258,15 @@ void move_sites(const Options& options) {
       return one.turns.contains(site.index()) ? one.turns.at(site.index()) : node::Turn{};
     };
     return book.upper_of(site.index(), pool.settings) == upper.index() &&
-           (before.upper_of(site.index(), pool.settings) == upper.index() || turn_in(book).value != turn_in(before).value);
+           (before.upper_of(site.index(), pool.settings) == upper.index() ||
+            turn_in(book).value != turn_in(before).value);
   };
-  for (; options.wait_s && !std::ranges::all_of(sites, has_moved); book = read_turns(options, pool.settings)) {
+  for (; options.wait_s && !std::ranges::all_of(sites, has_moved);
+       book = read_turns(options, pool.settings)) {
     if (Clock::now() >= end) {
-      throw std::runtime_error(fmt::format("{} has not taken them all after {} s, and the order stands. It may be dead, cut off from the map or the servers, or have other storage",
+      throw std::runtime_error(
+          fmt::format("{} has not taken them all after {} s, and the order stands. It may be dead, cut off "
+                      "from the map or the servers, or have other storage",
                       upper.name(), *options.wait_s));
     }
     membership::pause_for(membership::Millis(50), {});
@@ -276,7 +285,8 @@ void change_map(const Options& options, Change change) {
   for (const std::string& word : options.nodes) {
     const std::size_t equals = change == Change::kAdd ? word.find('=') : std::string::npos;
     nodes.push_back(Roster(pool.settings).node_named(word.substr(0, equals)));
-    if (change == Change::kDrain && nodes.back().kind() == NodeKind::kUpper) require_shared_storage(options, pool, {word});
+    if (change == Change::kDrain && nodes.back().kind() == NodeKind::kUpper)
+      require_shared_storage(options, pool, {word});
     if (equals != std::string::npos) joining[nodes.back()] = live::resolve(word.substr(equals + 1));
   }
 
@@ -342,7 +352,8 @@ void add_pool_commands(CLI::App& app) {
   };
   const auto add_change = [&](Change change, const char* name, const char* what, const char* example) {
     CLI::App* command = add_verb(*pool, *options, name, what, example);
-    command->add_option("NODE", options->nodes, "server-N, site-N or upper-N; all change in one version")->required();
+    command->add_option("NODE", options->nodes, "server-N, site-N or upper-N; all change in one version")
+        ->required();
     command->add_option("--if-version", options->if_version,
                         "Change nothing unless the map is at this version");
     add_shared_flag(command);
@@ -359,9 +370,11 @@ void add_pool_commands(CLI::App& app) {
       ->add_flag("--force", options->force,
                  "Also one that has not drained: it is dead, or not installed yet");
 
-  CLI::App* move = add_verb(*pool, *options, "move", "Give sites to another upper node", " site-17 upper-2 --wait 30");
+  CLI::App* move =
+      add_verb(*pool, *options, "move", "Give sites to another upper node", " site-17 upper-2 --wait 30");
   move->add_option("NODE", options->nodes, "One site-N or more, and then upper-N")->required();
-  move->add_option("--wait", options->wait_s, "Wait this long at most, until it has them")->type_name("SECONDS");
+  move->add_option("--wait", options->wait_s, "Wait this long at most, until it has them")
+      ->type_name("SECONDS");
   move->add_option("--if-version", options->if_version, "Change nothing unless the map is at this version");
   add_shared_flag(move);
   move->callback([options] { move_sites(*options); });

@@ -71,7 +71,9 @@ void print_totals(const search::Result& result, std::uint64_t first_seed, double
       c.server_crashes, c.reboots, c.power_cuts, c.drains, c.map_changes, c.surges_judged, c.blocks_delivered,
       c.blocks_hedged, c.blocks_restored, c.blocks_in_doubt, c.blocks_named_lost);
   if (c.sites_moved + c.sites_taken_over > 0) {
-    fmt::print("{} times a site moved between running upper nodes, and {} times it was taken from a silent one.\n", c.sites_moved, c.sites_taken_over);
+    fmt::print(
+        "{} times a site moved between running upper nodes, and {} times it was taken from a silent one.\n",
+        c.sites_moved, c.sites_taken_over);
   }
   if (c.restores + c.replacements == 0) return;
   fmt::print(

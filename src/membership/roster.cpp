@@ -18,7 +18,8 @@ constexpr std::int64_t kMaxVersion = std::numeric_limits<node::MapVersion>::max(
 
 void require_site_and_upper(NodeId site, NodeId upper) {
   if (site.kind() != NodeKind::kSite || upper.kind() != NodeKind::kUpper)
-    throw InputError(fmt::format("a site moves to an upper node, and not {} to {}", site.name(), upper.name()));
+    throw InputError(
+        fmt::format("a site moves to an upper node, and not {} to {}", site.name(), upper.name()));
 }
 
 bool has_an_upper_in_service(const Roster& roster) {
@@ -90,7 +91,8 @@ std::string Roster::json() const {
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, version] : called_) document["called"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
-  for (const auto& [site, upper] : homes_) document["homes"][NodeId::site(site).name()] = NodeId::upper(upper).name();
+  for (const auto& [site, upper] : homes_)
+    document["homes"][NodeId::site(site).name()] = NodeId::upper(upper).name();
   for (const auto& [node, folder] : retired_) document["retired"][node.name()].push_back(text_of_id(folder));
   return document.dump(2) + '\n';
 }
@@ -201,7 +203,9 @@ void Roster::move(NodeId site, NodeId upper) {
 }
 
 int Roster::count(NodeKind kind) const {
-  return kind == NodeKind::kServer ? settings_->servers : kind == NodeKind::kSite ? settings_->sites : settings_->uppers;
+  return kind == NodeKind::kServer ? settings_->servers
+         : kind == NodeKind::kSite ? settings_->sites
+                                   : settings_->uppers;
 }
 
 NodeId Roster::node_named(std::string_view name) const {
@@ -249,7 +253,8 @@ void apply(Roster& roster, Change change, std::span<const NodeId> nodes) {
       roster.set(node, State::kDraining);
     }
     const bool is_server = node.kind() == NodeKind::kServer;
-    thins_cover |= change == Change::kAdd ? node.kind() == NodeKind::kSite && was != State::kIn : is_server && was == State::kIn;
+    thins_cover |= change == Change::kAdd ? node.kind() == NodeKind::kSite && was != State::kIn
+                                          : is_server && was == State::kIn;
   }
   if (!has_an_upper_in_service(roster)) throw InputError("the pool would have no upper node in service");
   if (const std::optional<int> domains = roster.domains_in_service();

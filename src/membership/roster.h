@@ -11,8 +11,8 @@
 #include "node/turns.h"
 #include "protocol/settings.h"
 
-/// The part of the pool map that changes while traffic flows: which nodes are in service, and which upper node each site belongs to. Where
-/// each site's pair lies is fixed by the settings, in protocol::PoolMap.
+/// The part of the pool map that changes while traffic flows: which nodes are in service, and which upper
+/// node each site belongs to. Where each site's pair lies is fixed by the settings, in protocol::PoolMap.
 namespace ranpool::membership {
 
 enum class State : std::uint8_t {
@@ -76,7 +76,7 @@ class Roster {
   std::map<NodeId, State> exceptions_;         ///< all but those that are in
   std::map<NodeId, node::MapVersion> since_;   ///< of all that were ever added or removed
   std::map<NodeId, node::MapVersion> called_;  ///< of servers that were ever put back into service
-  std::map<int, int> homes_;  ///< of the sites that have been moved
+  std::map<int, int> homes_;                   ///< of the sites that have been moved
   std::map<NodeId, live::Address> addresses_;
   std::set<std::pair<NodeId, node::FolderId>> retired_;
   bool has_dates_ = true;  ///< they were stored, and not assumed

@@ -22,7 +22,8 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
   try {
     for (const auto& [name, turn] : document.at("turns").items()) {
       node::Turn& its = turns[node_named(name).index()];
-      its = {number(turn, "number"), id_of(turn.at("value")), turn.value("adopted", false), turn.value("accepted", false)};
+      its = {number(turn, "number"), id_of(turn.at("value")), turn.value("adopted", false),
+             turn.value("accepted", false)};
       if (!turn.contains("term")) continue;
       its.holder = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
       if (its.holder.upper >= settings.uppers)

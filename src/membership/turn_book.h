@@ -18,7 +18,8 @@ struct TurnBook {
   /// The upper node that has the site, or had it last.
   int upper_of(int site, const protocol::Settings& settings) const {
     const auto turn = turns.find(site);
-    return turn != turns.end() && turn->second.holder.term != 0 ? turn->second.holder.upper : settings.upper_of_site(site);
+    return turn != turns.end() && turn->second.holder.term != 0 ? turn->second.holder.upper
+                                                                : settings.upper_of_site(site);
   }
   bool operator==(const TurnBook&) const = default;
 

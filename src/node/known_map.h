@@ -35,7 +35,7 @@ struct Members {
   bool operator==(const Members&) const = default;
 
   MapVersion version = 0;
-  std::map<NodeId, Term> terms;  ///< of all but those that have always been in
+  std::map<NodeId, Term> terms;   ///< of all but those that have always been in
   std::map<int, int> homes = {};  ///< by site, the upper node of each that has been moved
 };
 

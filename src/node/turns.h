@@ -104,8 +104,8 @@ class Turns {
     const std::scoped_lock lock(lock_);
     return asked_;
   }
-  /// After each read and each write, with what `asked` was before the read. A swap is forgotten once the store
-  /// no longer has its `from`.
+  /// After each read and each write, with what `asked` was before the read. A swap is forgotten once the
+  /// store no longer has its `from`.
   void set_stored(const BySite& stored, std::uint64_t asked = 0) {
     const std::scoped_lock lock(lock_);
     std::erase_if(wishes_.swaps, [&](const auto& wish) {

@@ -22,7 +22,8 @@ constexpr Nanos kMemoryRefusalLasts = millis(4);
 /// Of term 0 if the datagram begins with none. Nothing if it is no upper node's own, for this site.
 std::optional<Tenure> tenure_in(const node::Datagram& datagram) {
   const node::Envelope& envelope = datagram.envelope;
-  Tenure tenure{static_cast<std::uint16_t>(envelope.to.index()), static_cast<std::uint16_t>(envelope.from.index())};
+  Tenure tenure{static_cast<std::uint16_t>(envelope.to.index()),
+                static_cast<std::uint16_t>(envelope.from.index())};
   fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == Tenure::kType) for_each_entry<Tenure>(payload, [&](const Tenure& said) { tenure = said; });
     return false;

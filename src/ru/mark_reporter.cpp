@@ -29,7 +29,8 @@ MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& ke
                                            context.settings.sites * kRepeatsShare)),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()),
- tenure_{static_cast<std::uint16_t>(context.self.index()), static_cast<std::uint16_t>(outbox_.to().index())} {
+      tenure_{static_cast<std::uint16_t>(context.self.index()),
+              static_cast<std::uint16_t>(outbox_.to().index())} {
   unechoed_.reserve(users_.size());
   leaving_.reserve(users_.size());
   start_over();
@@ -91,7 +92,8 @@ bool MarkReporter::on_upper(const node::Envelope& envelope, const protocol::Tenu
   }
   turnover_.on_upper(envelope);
   upper_heard_ = reports_;
-  if (const Boot reader = protocol::reader_of(envelope.boot, tenure.term); std::exchange(upper_, reader) != reader)
+  if (const Boot reader = protocol::reader_of(envelope.boot, tenure.term);
+      std::exchange(upper_, reader) != reader)
     start_over();
   return true;
 }

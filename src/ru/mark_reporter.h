@@ -88,8 +88,8 @@ class MarkReporter {
   std::int64_t unsafe_users_ = 0;
   std::size_t answered_ = 0;  ///< of those that the last sweep asked about
   protocol::Tenure tenure_;
-  Boot upper_ = 0;  ///< as protocol::reader_of
-  Slot corrected_ = -1;  ///< `reports_` at the time
+  Boot upper_ = 0;         ///< as protocol::reader_of
+  Slot corrected_ = -1;    ///< `reports_` at the time
   bool is_named_ = false;  ///< that boot has sent this run something
   bool strays_due_ = false;
   bool news_ = false;

@@ -33,7 +33,8 @@ void Turnover::on_reached(const protocol::BlockId& block) {
 
 void Turnover::on_vacancy(const protocol::BlockId& first) {
   // A slot has passed the gate before the plan that is made at its start.
-  mac_.on_vacancy(first.user, first.seq, std::max(handed_in_, last_.until - 1) + context_.settings.plan_lead_slots);
+  mac_.on_vacancy(first.user, first.seq,
+                  std::max(handed_in_, last_.until - 1) + context_.settings.plan_lead_slots);
 }
 
 }  // namespace ranpool::ru

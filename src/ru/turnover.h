@@ -29,7 +29,8 @@ class Turnover {
   /// Not from an upper node that may take another user for the present one, as after a restore.
   bool may_air(const protocol::SlotContext& slot) const {
     return (slot.submitter == protocol::submitter_of(upper_) && slot.slot >= informed_from_) ||
-           (slot.submitter == protocol::submitter_of(last_.upper) && slot.slot >= last_.from && slot.slot < last_.until);
+           (slot.submitter == protocol::submitter_of(last_.upper) && slot.slot >= last_.from &&
+            slot.slot < last_.until);
   }
 
  private:

@@ -163,14 +163,16 @@ class Shard final : public node::Node {
           if (drain_.has_left()) return true;
           return for_each_entry<Submission>(payload, [&](const Submission& submission, Bytes blocks) {
             if (submission.site >= context_.settings.sites) return false;
-            if (releaser_.tenures().may_submit(datagram.envelope.from.index(), submission.site, submission.slot))
+            if (releaser_.tenures().may_submit(datagram.envelope.from.index(), submission.site,
+                                               submission.slot))
               return downlink_.on_submission(datagram, submission, blocks);
             releaser_.correct(datagram.envelope.from, submission.site);
             return true;
           });
         case Tenure::kType:
-          return for_each_entry<Tenure>(
-              payload, [&](const Tenure& tenure) { return store_.on_tenure(datagram.envelope.from, tenure); });
+          return for_each_entry<Tenure>(payload, [&](const Tenure& tenure) {
+            return store_.on_tenure(datagram.envelope.from, tenure);
+          });
         case Pulse::kType:
           return for_each_entry<Pulse>(
               payload, [&](const Pulse& pulse) { releaser_.on_pulse(datagram.envelope.from, pulse); });

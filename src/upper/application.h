@@ -110,11 +110,12 @@ class Application : public Sender {
   /// `has_lost` if it shares its storage.
   virtual void claim(int site) = 0;
   /// Whether every upper node's application reads and writes the same storage, with a claim for each site.
-  /// Only then do sites move between nodes. Any site may then be claimed at any time, and again, so `claim` and
-  /// `ledger` must not block. Asked at start.
+  /// Only then do sites move between nodes. Any site may then be claimed at any time, and again, so `claim`
+  /// and `ledger` must not block. Asked at start.
   virtual bool shares_storage() const { return false; }
-  /// Whether this one's last claim of the site is void. Asked after each `unsynced`, which must go on counting
-  /// a call that was not saved until this is true, or the site is claimed again or released, and no longer.
+  /// Whether this one's last claim of the site is void. Asked after each `unsynced`, which must go on
+  /// counting a call that was not saved until this is true, or the site is claimed again or released, and no
+  /// longer.
   virtual bool has_lost(int /*site*/) { return false; }
   /// The site's entries, all synced, in any order. Asked after `claim`, once a slot until there is an answer.
   virtual std::optional<std::vector<Entry>> ledger(int site) = 0;

@@ -7,8 +7,8 @@
 
 namespace ranpool::upper {
 
-/// Which upper nodes are there, as most servers see it. Two that only cannot hear each other take nothing from
-/// each other, and neither does one that is itself cut off or stalled.
+/// Which upper nodes are there, as most servers see it. Two that only cannot hear each other take nothing
+/// from each other, and neither does one that is itself cut off or stalled.
 class Attendance {
  public:
   /// In slots, from when the servers stop vouching for a node.

@@ -58,8 +58,8 @@ class Census {
   const Boots& boots_;
   ServerLinks& servers_;
   std::uint64_t round_ = ledger_.reader();  ///< an answer may outlast the life that asked
-  std::vector<Asked> asked_;             ///< by server; empty between rounds
-  std::vector<Slot> answered_;           ///< by server: when it last did, or the questions began
+  std::vector<Asked> asked_;                ///< by server; empty between rounds
+  std::vector<Slot> answered_;              ///< by server: when it last did, or the questions began
   Answers answers_;
   bool awaits_all_ = false;
   Slot due_ = 0;

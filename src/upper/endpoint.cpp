@@ -28,7 +28,8 @@ class Endpoint final : public node::Node {
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1) {
     for (const Counter gauge : {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt,
-                                Counter::ledgers_behind, Counter::ledgers_stale, Counter::sites_serving, Counter::sites_held, Counter::sites_covered, Counter::sites_declined})
+                                Counter::ledgers_behind, Counter::ledgers_stale, Counter::sites_serving,
+                                Counter::sites_held, Counter::sites_covered, Counter::sites_declined})
       context_.counters.set(gauge, 0);
     context_.counters.set(Counter::awaits_turn, 1);
     if (application.shares_storage()) succession_.emplace(shared_, map_, seats_);
@@ -195,7 +196,8 @@ class Endpoint final : public node::Node {
         case Holding::kType:
           return for_each_entry<Holding>(payload, [&](const Holding& holding, Bytes entries) {
             SiteLink* site = find(holding.site);
-            return site != nullptr ? site->census().on_holding(datagram.envelope, holding, entries) : may_have_had(holding.site);
+            return site != nullptr ? site->census().on_holding(datagram.envelope, holding, entries)
+                                   : may_have_had(holding.site);
           });
         case Tenure::kType:
           return on_followed(payload);
@@ -229,7 +231,8 @@ class Endpoint final : public node::Node {
       limit_.on_site(slot, seat.pair());
       in_turn_.push_back(&seat);
     }
-    std::ranges::sort(in_turn_, [&](int site, int other) { return limit_.goes_before(site, other); }, &Seat::index);
+    std::ranges::sort(
+        in_turn_, [&](int site, int other) { return limit_.goes_before(site, other); }, &Seat::index);
     for (Seat* seat : in_turn_) submit(*seat, slot);
   }
 

@@ -12,7 +12,8 @@ namespace ranpool::upper {
 using Kind = Span::Kind;
 using protocol::PlantedBug;
 
-Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries, node::Term term)
+Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries,
+               node::Term term)
     : context_(context),
       calls_(calls),
       site_(site),

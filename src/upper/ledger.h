@@ -15,7 +15,8 @@ namespace ranpool::upper {
 class Ledger {
  public:
   /// The first two outlive it. Throws InputError if an entry is damaged, or of another pool.
-  Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries, node::Term term = 0);
+  Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries,
+         node::Term term = 0);
 
   int site() const { return site_; }
   /// Tells this reading of it from any other, as protocol::reader_of.

@@ -187,8 +187,8 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   // told what became of its users, and to seal anew.
   if (is_sealed(run) && this->run() != 0 && silence() < kSilentSlots) return;
   if (phase != Phase::kServing && !is_known &&
-      (is_out() ||
-       (boots_.now() < began_ + kServersPatience && (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
+      (is_out() || (boots_.now() < began_ + kServersPatience &&
+                    (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
     return;
   outbox_.set_run(run);
   // The last one's clock may have been ahead.

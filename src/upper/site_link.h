@@ -19,7 +19,8 @@ class SiteLink {
   };
 
   /// What `shared` names outlives it.
-  SiteLink(const Shared& shared, int site, node::Term term, protocol::Pair pair, std::span<const Entry> entries);
+  SiteLink(const Shared& shared, int site, node::Term term, protocol::Pair pair,
+           std::span<const Entry> entries);
   /// Before it is given a datagram or a `tick`.
   void begin(const protocol::Tenure& tenure);
   /// Before it is destroyed in a node that runs on.

@@ -55,7 +55,8 @@ class SubmissionLimit {
     Server& owner = servers_[pair.owner.index()];
     Server& standby = servers_[pair.standby.index()];
     const auto both_copies = static_cast<std::int64_t>(2 * bytes);
-    if (std::min(owner.left, standby.left) <= 0 || (port_left_ <= 0 && both_copies > port_ / std::max(sites_, sites_dealt_) / carriers_per_site_))
+    if (std::min(owner.left, standby.left) <= 0 ||
+        (port_left_ <= 0 && both_copies > port_ / std::max(sites_, sites_dealt_) / carriers_per_site_))
       return false;
     port_left_ -= both_copies;
     owner.left -= static_cast<std::int64_t>(bytes);

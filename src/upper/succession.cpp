@@ -59,7 +59,8 @@ Succession::Refusal Succession::refusal_of(const Site& its) const {
   return {its.stored.value, its.stored.is_adopted, boots_.members().version};
 }
 
-// Its home is first. The others follow in a ring that each site enters elsewhere, so that they share the load.
+// Its home is first. The others follow in a ring that each site enters elsewhere, so that they share the
+// load.
 int Succession::rank_for(int site) const {
   const int home = sites_[site].home;
   if (home == self()) return 0;
@@ -97,7 +98,8 @@ bool Succession::wants(int site) const {
 
 void Succession::read_store() {
   const node::Turns& turns = context_.host.turns();
-  if (const std::uint64_t changes = turns.changes(); std::exchange(store_changes_, changes) == changes) return;
+  if (const std::uint64_t changes = turns.changes(); std::exchange(store_changes_, changes) == changes)
+    return;
   for (int site = 0; site < std::ssize(sites_); ++site) {
     Site& its = sites_[site];
     its.stored = turns.stored(site).value_or(node::Turn{});
@@ -122,8 +124,9 @@ void Succession::ask_for(int site) {
   Site& its = sites_[site];
   const node::Holder& holder = its.stored.holder;
   if (holder.upper == self() && !is_own(holder) && its.claimed != 0 && holder.term > its.claimed) {
-    throw ReplacedError(fmt::format("another start of {} has taken site-{}. To take it back, start this one again",
-                                    context_.self.name(), site));
+    throw ReplacedError(
+        fmt::format("another start of {} has taken site-{}. To take it back, start this one again",
+                    context_.self.name(), site));
   }
   if (its.asked == its.stored && context_.host.turns().has_swap(site)) return;
   its.asked = its.stored;
@@ -153,9 +156,10 @@ void Succession::give_back(Seat& seat) {
   its.refusal = refusal_of(its);
   seat.drop_ledger();
   context_.host.log(
-      true, fmt::format("cannot take site-{0}: the application's storage lacks its latest ledger. If it is the "
-                        "same as upper-{1}'s and has been restored, run `ranpool pool adopt DIR site-{0}`",
-                        seat.index(), its.taken_from.upper));
+      true,
+      fmt::format("cannot take site-{0}: the application's storage lacks its latest ledger. If it is the "
+                  "same as upper-{1}'s and has been restored, run `ranpool pool adopt DIR site-{0}`",
+                  seat.index(), its.taken_from.upper));
 }
 
 void Succession::advance(Seat& seat) {

@@ -44,15 +44,17 @@ class Succession {
     node::Holder taken_from;
     std::optional<node::Turn> asked;  ///< what the store had when this node asked for the site
     node::Term asked_term = 0;
-    node::Term claimed = 0;           ///< the last that this life has
-    node::Term highest = 0;           ///< that it or a peer has known
+    node::Term claimed = 0;  ///< the last that this life has
+    node::Term highest = 0;  ///< that it or a peer has known
     int home = 0;
     bool is_ordered = false;  ///< the map has given it to this node during this life
     std::optional<Refusal> refusal;
   };
 
   int self() const { return context_.self.index(); }
-  bool is_own(const node::Holder& holder) const { return holder.upper == self() && holder.boot == context_.boot; }
+  bool is_own(const node::Holder& holder) const {
+    return holder.upper == self() && holder.boot == context_.boot;
+  }
   Seat* seat_of(int site) const;
   int holder_of(int site) const;
   bool takes_sites(int upper) const { return attendance_.is_present(upper) && !duties_[upper]->is_leaving(); }

@@ -22,7 +22,8 @@ bool TurnTaker::tick() {
   if (turns.answered() < awaited_read_) return false;
   const Head& head = ledger_.head();
   if (step_ == Step::kSaving && calls_.is_synced(saved_by_)) {
-    turns.swap(ledger_.site(), {from_, {.number = head.turn + 1, .value = head.next_turn, .holder = holder_}});
+    turns.swap(ledger_.site(),
+               {from_, {.number = head.turn + 1, .value = head.next_turn, .holder = holder_}});
     step_ = Step::kSwapping;
   }
   const std::uint64_t changes = turns.changes();

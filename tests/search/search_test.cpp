@@ -47,7 +47,7 @@ TEST(Draw, UsesEveryKindOfEventAndKeepsServerCrashesApart) {
       last_crash = event.start;
     }
   }
-  EXPECT_EQ(actions.size(), 9U);
+  EXPECT_EQ(actions.size(), 12U);
   EXPECT_GT(second_crashes, 50);
 }
 

@@ -12,11 +12,12 @@ using node::Counter;
 using testing::ElementsAre;
 
 Scenario pool(const std::string& events, double seconds = 0.2) {
-  return parse_scenario(fmt::format(
-      "{{duration_s: {}, sites: 6, carriers_per_site: 1, carrier: {{prbs: 51}}, simulation: {{phy: modelled}},"
-      "traffic: {{uplink_load: 0.2, downlink_load: 0.5, site_skew: 0, user_stay_s: 0.1}},"
-      "pool: {{servers: 3, cores_per_server: 4, uppers: 3}}, events: [{}]}}",
-      seconds, events));
+  return parse_scenario(
+      fmt::format("{{duration_s: {}, sites: 6, carriers_per_site: 1, carrier: {{prbs: 51}}, simulation: "
+                  "{{phy: modelled}},"
+                  "traffic: {{uplink_load: 0.2, downlink_load: 0.5, site_skew: 0, user_stay_s: 0.1}},"
+                  "pool: {{servers: 3, cores_per_server: 4, uppers: 3}}, events: [{}]}}",
+                  seconds, events));
 }
 
 std::vector<std::int64_t> of_uppers(Simulator& simulator, Nanos time, Counter counter = Counter::sites_held) {
@@ -36,7 +37,8 @@ std::int64_t expect_kept(Simulator& simulator) {
 }
 
 TEST(UpperFailover, TheSitesOfASilentNodeAreSharedOutAndServedWithinSixtyMilliseconds) {
-  for (const char* fault : {"kill, node: upper-0", "reboot, node: upper-0", "pause, node: upper-0", "partition, nodes: [upper-0]"}) {
+  for (const char* fault : {"kill, node: upper-0", "reboot, node: upper-0", "pause, node: upper-0",
+                            "partition, nodes: [upper-0]"}) {
     SCOPED_TRACE(fault);
     Simulator simulator(pool(fmt::format("{{at_s: 0.03, do: {}, for_s: 0.1}}", fault)));
     simulator.run_until(millis(40));
@@ -61,7 +63,8 @@ TEST(UpperFailover, MovesAndADrainBlankNoSlot) {
       {at_s: 0.08, do: pool, change: move, nodes: [site-0], to: upper-0},
       {at_s: 0.14, do: pool, change: drain, nodes: [upper-2]},
       {at_s: 0.14, do: pool, change: remove, nodes: [upper-2]},
-      {at_s: 0.22, do: kill, node: upper-2})", 0.25));
+      {at_s: 0.22, do: kill, node: upper-2})",
+                           0.25));
   EXPECT_THAT(of_uppers(simulator, millis(70)), ElementsAre(1, 3, 2));
   EXPECT_THAT(of_uppers(simulator, millis(130)), ElementsAre(2, 2, 2));
   EXPECT_THAT(of_uppers(simulator, millis(215)), ElementsAre(3, 3, 0));
@@ -74,9 +77,12 @@ TEST(UpperFailover, NoSlotIsBlankAtWhateverMomentOfAMoveTheStoreGoes) {
     SCOPED_TRACE(us);
     Simulator simulator(pool(fmt::format(R"(
         {{at_s: 0.02, do: pool, change: move, nodes: [site-0], to: upper-1}},
-        {{at_s: {}, do: cut_map, nodes: [upper-0, upper-1, upper-2], for_s: 0.06}})", us * 1e-6), 0.11));
+        {{at_s: {}, do: cut_map, nodes: [upper-0, upper-1, upper-2], for_s: 0.06}})",
+                                         us * 1e-6),
+                             0.11));
     simulator.run_until(millis(75));
-    for (int server = 0; server < 3; ++server) EXPECT_LT(simulator.counter(NodeId::server(server), Counter::held_blocks), 100);
+    for (int server = 0; server < 3; ++server)
+      EXPECT_LT(simulator.counter(NodeId::server(server), Counter::held_blocks), 100);
     EXPECT_THAT(of_uppers(simulator, millis(110)), ElementsAre(1, 3, 2));
     EXPECT_EQ(expect_kept(simulator), 0);
   }
@@ -87,8 +93,11 @@ TEST(UpperFailover, ASiteIsServedAgainAtWhateverMomentOfAMoveEitherNodeDies) {
     SCOPED_TRACE(us);
     Simulator simulator(pool(fmt::format(R"(
         {{at_s: 0.02, do: pool, change: move, nodes: [site-0], to: upper-1}},
-        {{at_s: {}, do: kill, node: upper-{}}})", us * 1e-6, us / 500 % 2), 0.1));
-    const std::vector<std::int64_t> serving = of_uppers(simulator, micros(us) + millis(60), Counter::sites_serving);
+        {{at_s: {}, do: kill, node: upper-{}}})",
+                                         us * 1e-6, us / 500 % 2),
+                             0.1));
+    const std::vector<std::int64_t> serving =
+        of_uppers(simulator, micros(us) + millis(60), Counter::sites_serving);
     EXPECT_EQ(serving[1 - us / 500 % 2] + serving[2], 6);
     expect_kept(simulator);
   }

@@ -95,7 +95,7 @@ TEST(PoolEvents, WhatTheCommandWouldRefuseChangesNothing) {
 TEST(PoolEvents, BadOnesNameTheirFault) {
   for (const auto& bad : std::vector<std::pair<std::string, std::string>>{
            {"do: pool, nodes: [server-1]", "needs change"},
-           {"do: pool, change: add, nodes: [upper-0]", "only servers and sites"},
+           {"do: pool, change: spare, nodes: [upper-0]", "only servers and sites"},
            {"do: pool, change: add, nodes: [site-0], force: true", "can be forced"},
            {"do: pool, change: add, nodes: [site-0], for_s: 1", "unknown key"},
            {"do: pool, change: spare, nodes: [site-0]", "must be 0"},

@@ -52,8 +52,7 @@ DeliveryLog::State::State(const protocol::Settings& settings, int upper, Survivi
       cursors(layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)),
       synced(layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)) {}
 
-DeliveryLog::DeliveryLog(const protocol::Settings& settings, const State& state,
-                         history::Recorder& history)
+DeliveryLog::DeliveryLog(const protocol::Settings& settings, const State& state, history::Recorder& history)
     : settings_(settings),
       totals_(state.totals.front()),
       history_(history),
@@ -96,8 +95,7 @@ void DeliveryLog::found(int site, std::span<const upper::Entry> entries) {
 void DeliveryLog::record_found(Nanos now) {
   now_ = now;
   for (const int site : found_) {
-    history_.record(
-        history::Noted{static_cast<std::uint16_t>(site), now, true, sites_[site].digest});
+    history_.record(history::Noted{static_cast<std::uint16_t>(site), now, true, sites_[site].digest});
     record_imported(site, now);
   }
   found_.clear();

@@ -41,11 +41,11 @@
   X(ledgers_stale, "upper: sites whose turn another ledger has taken, so that it stops now")           \
   X(awaits_turn, "upper: 1 if it waits for its ledgers or the map's store, and serves nobody now")     \
   X(sites_serving, "upper: sites that it hears and that have not sealed their runs, now")              \
-  X(sites_held, "upper: sites whose blocks it takes, now") \
-  X(sites_covered, "upper: of those, sites that the map gives to another node in service, now") \
-  X(sites_declined, "upper: sites that it cannot take, as its storage lacks their ledgers, now") \
-  X(sites_taken_over, "upper: sites that it took from a silent node") \
-  X(sites_moved_in, "upper: sites that it took from a running node, as the map said") \
+  X(sites_held, "upper: sites whose blocks it takes, now")                                             \
+  X(sites_covered, "upper: of those, sites that the map gives to another node in service, now")        \
+  X(sites_declined, "upper: sites that it cannot take, as its storage lacks their ledgers, now")       \
+  X(sites_taken_over, "upper: sites that it took from a silent node")                                  \
+  X(sites_moved_in, "upper: sites that it took from a running node, as the map said")                  \
   X(users_disowned, "upper: users that were ended since another run had used their numbers")           \
   X(stray_blocks, "site: acknowledged blocks of ended users that the application has not synced, now") \
   X(users_cut_short, "upper: users whose end was not settled, so that their last blocks may be lost")  \

@@ -8,7 +8,8 @@
 
 namespace ranpool::rig {
 
-/// The traffic model's downlink blocks for the sites that one upper node has. Data that waits is lost with the node.
+/// The traffic model's downlink blocks for the sites that one upper node has. Data that waits is lost with
+/// the node.
 class DownlinkSource final : private Grid {
  public:
   /// The arguments outlive it.

@@ -21,17 +21,27 @@ struct SharedStorage {
 class ModelledLedgers final : public upper::Application {
  public:
   /// `storage` outlives it.
-  ModelledLedgers(SharedStorage& storage, DiskFaults faults) : storage_(storage), faults_(std::move(faults)) {}
+  ModelledLedgers(SharedStorage& storage, DiskFaults faults)
+      : storage_(storage), faults_(std::move(faults)) {}
 
   bool shares_storage() const override { return true; }
   void claim(int site) override { claims_[site] = ++storage_.sites[site].claims; }
   bool has_lost(int site) override { return claims_[site] != storage_.sites[site].claims; }
   std::optional<std::vector<upper::Entry>> ledger(int site) override;
-  void deliver(const upper::Block& /*block*/, const upper::Entry& entry, Nanos now) override { note(entry, now); }
-  void deliver_in_doubt(const upper::Block& /*block*/, const upper::Entry& entry, Nanos now) override { note(entry, now); }
-  void recovered(const upper::Block& /*block*/, upper::Flags /*flags*/, const upper::Entry& entry, Nanos now) override { note(entry, now); }
+  void deliver(const upper::Block& /*block*/, const upper::Entry& entry, Nanos now) override {
+    note(entry, now);
+  }
+  void deliver_in_doubt(const upper::Block& /*block*/, const upper::Entry& entry, Nanos now) override {
+    note(entry, now);
+  }
+  void recovered(const upper::Block& /*block*/, upper::Flags /*flags*/, const upper::Entry& entry,
+                 Nanos now) override {
+    note(entry, now);
+  }
   void gap(const upper::Range& /*range*/, const upper::Entry& entry, Nanos now) override { note(entry, now); }
-  void end(const upper::User& /*user*/, bool /*is_settled*/, const upper::Entry& entry, Nanos now) override { note(entry, now); }
+  void end(const upper::User& /*user*/, bool /*is_settled*/, const upper::Entry& entry, Nanos now) override {
+    note(entry, now);
+  }
   void note(const upper::Entry& entry, Nanos now) override;
   std::size_t unsynced(Nanos now) override;
   std::span<const upper::DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override { return {}; }

@@ -38,7 +38,8 @@ class SharingApplication final : public upper::Application {
     log_.deliver(block, true, entry, now);
     storage_->note(entry, now);
   }
-  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos now) override {
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                 Nanos now) override {
     log_.recovered(block, flags, entry, now);
     storage_->note(entry, now);
   }

@@ -110,8 +110,10 @@ std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int ind
 }
 
 std::unique_ptr<node::Node> make_sharing_upper(const Scenario& scenario, int index, node::Host& host,
-                                               MutableBytes surviving, const std::shared_ptr<upper::Application>& storage) {
-  return std::make_unique<daemon::OwningNode<daemon::UpperParts<SharingApplication>>>(scenario, index, host, surviving, storage);
+                                               MutableBytes surviving,
+                                               const std::shared_ptr<upper::Application>& storage) {
+  return std::make_unique<daemon::OwningNode<daemon::UpperParts<SharingApplication>>>(scenario, index, host,
+                                                                                      surviving, storage);
 }
 
 SiteProgress site_progress(Bytes surviving) {

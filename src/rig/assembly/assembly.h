@@ -29,7 +29,8 @@ std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int ind
                                                MutableBytes surviving);
 /// The same for one whose application keeps its ledgers in `storage`, which all upper nodes share.
 std::unique_ptr<node::Node> make_sharing_upper(const Scenario& scenario, int index, node::Host& host,
-                                               MutableBytes surviving, const std::shared_ptr<upper::Application>& storage);
+                                               MutableBytes surviving,
+                                               const std::shared_ptr<upper::Application>& storage);
 
 /// What a site's surviving state says of its devices. Safe to call from another process while the site runs.
 struct SiteProgress {

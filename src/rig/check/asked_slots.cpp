@@ -19,7 +19,8 @@ void AskedSlots::on(const history::Asked& asked) {
 }
 
 void AskedSlots::on(const history::Served& served) {
-  if (const auto open = serving_.extract(served.site)) served_[served.site].push_back({open.mapped(), served.slot});
+  if (const auto open = serving_.extract(served.site))
+    served_[served.site].push_back({open.mapped(), served.slot});
   if (served.begins) serving_[served.site] = served.slot;
 }
 

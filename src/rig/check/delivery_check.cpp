@@ -274,7 +274,9 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
     return broke(Rule::kTwoCopies, "lost with its site and its servers, and named to the application");
   }
   ++loss.unnamed;
-  const auto is_for_good = [&](const Fault& fault) { return uppers_.contains(fault.node) && fault.end == kNever; };
+  const auto is_for_good = [&](const Fault& fault) {
+    return uppers_.contains(fault.node) && fault.end == kNever;
+  };
   if (block.held_until == kNever && !user.is_over() && count_of(id.seq) >= user.cursor && run_.facts.live &&
       std::ranges::any_of(run_.facts.faults, is_for_good)) {
     ++loss.awaiting_upper;

@@ -44,7 +44,9 @@ class DeliveryCheck {
   /// notes that the run is undecided. Ask only where the answer decides a breach.
   bool is_undecided(NodeId node, Nanos from, Nanos to);
   bool site_leaves_undecided(Nanos by) { return is_undecided(NodeId::site(site_), kLongAgo, by); }
-  bool upper_leaves_undecided(Nanos since) { return std::ranges::any_of(uppers_, [&](NodeId upper) { return is_undecided(upper, since, kNever); }); }
+  bool upper_leaves_undecided(Nanos since) {
+    return std::ranges::any_of(uppers_, [&](NodeId upper) { return is_undecided(upper, since, kNever); });
+  }
   /// Whether a block of the gap may have been acknowledged in moments that its site's history lost.
   bool may_hide_an_ack(const User& user, const history::Gap& gap) const;
   void on_set_aside(BlockId id, User& user, NodeId node, Nanos t);

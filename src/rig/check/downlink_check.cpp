@@ -60,7 +60,8 @@ bool DownlinkCheck::may_have_lost_submission(Slot slot) const {
   // Slots go by the site's clock.
   return std::ranges::any_of(run_.offsets_of(NodeId::site(site)), [&](Nanos ahead) {
     return std::ranges::any_of(run_.history.of_site(site).uppers, [&](NodeId upper) {
-      return run_.unrecorded_until(upper, slot_start(slot) - ahead) >= slot_start(slot - settings.downlink_lead_slots - 1) - ahead;
+      return run_.unrecorded_until(upper, slot_start(slot) - ahead) >=
+             slot_start(slot - settings.downlink_lead_slots - 1) - ahead;
     });
   });
 }

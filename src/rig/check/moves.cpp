@@ -42,7 +42,8 @@ void Moves::resume(std::vector<Spell>& spells) const {
     spell.stream->visit_run(spell.records, [&](const auto& event, Bytes) { resumptions.preview(event); });
   for (Spell& spell : spells) {
     spell.stream->visit_run(spell.records, [&](const auto& event, Bytes) {
-      if (const std::optional<Resumption> resumption = resumptions.follow(event)) spell.resumption = *resumption;
+      if (const std::optional<Resumption> resumption = resumptions.follow(event))
+        spell.resumption = *resumption;
     });
   }
 }

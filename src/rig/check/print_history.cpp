@@ -11,8 +11,8 @@
 #include "rig/check/event_lines.h"
 #include "rig/check/event_range.h"
 #include "rig/check/mistyped_lives.h"
-#include "rig/check/parallel.h"
 #include "rig/check/moves.h"
+#include "rig/check/parallel.h"
 #include "rig/check/run_facts.h"
 #include "rig/check/slot_encoder.h"
 #include "rig/check/user_number.h"
@@ -97,7 +97,8 @@ std::string text_of(const protocol::Settings& settings, const HistoryFilter& fil
 }
 
 /// Cuts a stream into pieces, never inside a submission.
-void cut(const protocol::Settings& settings, const history::Stream& stream, const Moves& moves, const auto& take) {
+void cut(const protocol::Settings& settings, const history::Stream& stream, const Moves& moves,
+         const auto& take) {
   constexpr std::size_t kPieceBytes = 256 << 10;
   Piece piece{&stream, 0, {}};
   Life life = 0;

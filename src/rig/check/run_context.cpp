@@ -274,7 +274,8 @@ BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
     });
   };
 
-  if (struck([&](NodeId node) { return node == site || uppers.contains(node) || node == NodeId::the_switch(); }))
+  if (struck(
+          [&](NodeId node) { return node == site || uppers.contains(node) || node == NodeId::the_switch(); }))
     return BlankCause::kOutage;
   // A site dates what comes by its arrival, so it loses only a slot that is over before it looks.
   if (std::ranges::any_of(uppers, late) || late(NodeId::the_switch()) ||

@@ -95,24 +95,28 @@ SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const
 void SortedHistory::sort_spell(const protocol::Settings& settings, int site, const Moves::Spell& spell) {
   sites_[site].uppers.insert(spell.stream->node());
   std::vector<std::vector<std::uint8_t>> carriers(settings.carriers_per_site);
-  spell.stream->visit_run(spell.records, [&]<typename Event>(const Event& event, [[maybe_unused]] Bytes record) {
-    if constexpr (std::is_same_v<Event, history::Noted>) {
-      if (!event.is_found) return;
-      sites_[site].resumptions.push_back(spell.resumption);
-      for (auto& bytes : carriers) bytes.insert(bytes.end(), record.begin(), record.end());
-    } else if constexpr (requires { event.ledger; }) {
-      if (recorded_by(event) != NodeKind::kUpper) reject_event(spell.stream->node());
-      auto& bytes = carriers[carrier_of(settings, event) % carriers.size()];
-      bytes.insert(bytes.end(), record.begin(), record.end());
-      ++events_;
-    }
-  });
+  spell.stream->visit_run(spell.records,
+                          [&]<typename Event>(const Event& event, [[maybe_unused]] Bytes record) {
+                            if constexpr (std::is_same_v<Event, history::Noted>) {
+                              if (!event.is_found) return;
+                              sites_[site].resumptions.push_back(spell.resumption);
+                              for (auto& bytes : carriers)
+                                bytes.insert(bytes.end(), record.begin(), record.end());
+                            } else if constexpr (requires { event.ledger; }) {
+                              if (recorded_by(event) != NodeKind::kUpper) reject_event(spell.stream->node());
+                              auto& bytes = carriers[carrier_of(settings, event) % carriers.size()];
+                              bytes.insert(bytes.end(), record.begin(), record.end());
+                              ++events_;
+                            }
+                          });
   for (int index = 0; index < settings.carriers_per_site; ++index) {
-    if (!carriers[index].empty()) store(site * settings.carriers_per_site + index, *spell.stream, carriers[index]);
+    if (!carriers[index].empty())
+      store(site * settings.carriers_per_site + index, *spell.stream, carriers[index]);
   }
 }
 
-void SortedHistory::sort_stream(const protocol::Settings& settings, const history::Stream& stream, const Moves& moves) {
+void SortedHistory::sort_stream(const protocol::Settings& settings, const history::Stream& stream,
+                                const Moves& moves) {
   const NodeId node = stream.node();
   NodeNotes& notes = notes_.at(node);
   std::vector<std::vector<std::uint8_t>> pending(carriers_.size());

@@ -53,10 +53,12 @@ class Discarder final : public Receiver {
 /// Null unless it is an upper node, started by hand from a folder that has this.
 std::shared_ptr<upper::Application> shared_ledgers(const NodeOptions& options) {
   const std::filesystem::path folder = options.folder / "shared-ledgers";
-  if (options.node.kind() != NodeKind::kUpper || options.supervised || !(is_symlink(folder) || exists(folder)))
+  if (options.node.kind() != NodeKind::kUpper || options.supervised ||
+      !(is_symlink(folder) || exists(folder)))
     return nullptr;
   if (!is_directory(folder)) throw InputError(folder.string() + " is no folder. Is it mounted?");
-  return std::make_shared<DurableApplication>(folder, [](int /*site*/) { return std::make_unique<Discarder>(); });
+  return std::make_shared<DurableApplication>(folder,
+                                              [](int /*site*/) { return std::make_unique<Discarder>(); });
 }
 
 class RigRole final : public daemon::Role {

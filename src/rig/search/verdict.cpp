@@ -124,8 +124,8 @@ void add(Coverage& coverage, const RunFacts& facts, const Json& json) {
        .blocks_restored = static_cast<std::uint64_t>(facts.counter(Counter::spool_restored_blocks)),
        .blocks_in_doubt = json.at("uplink").at("in_doubt"),
        .blocks_named_lost = json.at("uplink").at("lost"),
-.sites_moved = static_cast<std::uint64_t>(facts.counter(Counter::sites_moved_in)),
-.sites_taken_over = static_cast<std::uint64_t>(facts.counter(Counter::sites_taken_over))});
+       .sites_moved = static_cast<std::uint64_t>(facts.counter(Counter::sites_moved_in)),
+       .sites_taken_over = static_cast<std::uint64_t>(facts.counter(Counter::sites_taken_over))});
 }
 
 /// A history that the checker refuses is this schedule's failure, and no bad input of the user's.
@@ -179,8 +179,8 @@ std::optional<Failure> play_to_witness(const Scenario& scenario, Coverage& cover
                   .blocks_repeated = verdict.repeated,
                   .blocks_paged_for = verdict.lost - verdict.unseen,
                   .blocks_unseen = verdict.unseen,
-.sites_moved = verdict.sites_moved,
-.sites_taken_over = verdict.sites_taken_over});
+                  .sites_moved = verdict.sites_moved,
+                  .sites_taken_over = verdict.sites_taken_over});
   if (!verdict.breach) return std::nullopt;
   return Failure{verdict.is_stuck ? Kind::kStuck : Kind::kUnsafe, verdict.breach->what,
                  fmt::format("{}: {}\n{}", verdict.breach->what, verdict.breach->where, verdict.log),
@@ -196,7 +196,8 @@ void Coverage::merge(const Coverage& other) {
         &C::power_cuts,        &C::drains,          &C::map_changes,      &C::surges_judged,
         &C::blocks_delivered,  &C::blocks_hedged,   &C::blocks_restored,  &C::blocks_in_doubt,
         &C::blocks_named_lost, &C::restores,        &C::replacements,     &C::adoptions,
-        &C::blocks_late,       &C::blocks_repeated, &C::blocks_paged_for, &C::blocks_unseen, &C::sites_moved, &C::sites_taken_over}) {
+        &C::blocks_late,       &C::blocks_repeated, &C::blocks_paged_for, &C::blocks_unseen,
+        &C::sites_moved,       &C::sites_taken_over}) {
     this->*field += other.*field;
   }
 }

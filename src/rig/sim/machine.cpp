@@ -43,10 +43,11 @@ void Machine::start() {
   clock_ = timer_ = kLongAgo;
   begin_turn();
   if (world_.storage != nullptr) {
-    node_ = make_sharing_upper(world_.scenario, id_.index(), *this, surviving_,
-                               std::make_shared<ModelledLedgers>(*world_.storage, disk_faults(world_.scenario, id_)));
+    node_ = make_sharing_upper(
+        world_.scenario, id_.index(), *this, surviving_,
+        std::make_shared<ModelledLedgers>(*world_.storage, disk_faults(world_.scenario, id_)));
   } else {
-  node_ = world_.make_node ? world_.make_node(*this) : make_node(world_.scenario, id_, *this, surviving_);
+    node_ = world_.make_node ? world_.make_node(*this) : make_node(world_.scenario, id_, *this, surviving_);
   }
   arm_timer();
 }

@@ -72,7 +72,8 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
   const auto add = [this](NodeId node) {
     // Dealt in turn, from the last lane: the first is the caller's, which also has the agenda.
     // Nodes that share storage share a lane.
-    const bool shares = node.kind() == NodeKind::kUpper && scenario_.settings.uppers > 1 && scenario_.simulation.shared_storage;
+    const bool shares = node.kind() == NodeKind::kUpper && scenario_.settings.uppers > 1 &&
+                        scenario_.simulation.shared_storage;
     const int lane = crew_.lanes() - 1 - (shares ? 0 : static_cast<int>(states_.size()) % crew_.lanes());
     World world{scenario_, run_dir_, crew_.lane(lane), map_.add_client(node, crew_.lane(lane))};
     if (shares) world.storage = &storage_;

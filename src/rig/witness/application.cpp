@@ -59,7 +59,8 @@ class Upper final : public node::Node, private upper::Application {
     }
   }
   void add(const Entry& entry, Nanos now, std::function<void()> take) {
-    calls_.push_back({now + kSyncTime + faults_.delay, entry, std::move(take), claims_[static_cast<int>(entry.site)]});
+    calls_.push_back(
+        {now + kSyncTime + faults_.delay, entry, std::move(take), claims_[static_cast<int>(entry.site)]});
   }
   void sync(Nanos now) {
     for (; !calls_.empty() && calls_.front().due <= now && !faults_.is_full(now); calls_.pop_front()) {

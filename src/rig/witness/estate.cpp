@@ -75,8 +75,8 @@ void Estate::at(Nanos time, std::function<void()> action) {
 void Estate::happen(sim::Happening& happening) { std::exchange(actions_[happening.tag], {})(); }
 
 Host& Estate::add_host(NodeId node) {
-  return hosts_.emplace_back(Host::Around{scenario_, lane_, map_.log(), *phy_, record_, starts_, storage_}, node,
-                             hosts_.size());
+  return hosts_.emplace_back(Host::Around{scenario_, lane_, map_.log(), *phy_, record_, starts_, storage_},
+                             node, hosts_.size());
 }
 
 Host* Estate::Address::reached_by(NodeId other) const {

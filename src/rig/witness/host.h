@@ -40,8 +40,8 @@ class Host {
 
   Snapshot snapshot() const;
   /// Kills it. It starts from that next, and with a site's memory empty if that has none. A storage is used
-  /// as it is, so that two hosts can share one, and none leaves the host's own. One that all upper nodes share
-  /// is put back for them all.
+  /// as it is, so that two hosts can share one, and none leaves the host's own. One that all upper nodes
+  /// share is put back for them all.
   void put_back(const Snapshot& snapshot);
   /// For good, with its disk.
   void destroy();

@@ -69,9 +69,10 @@ class Lock {
   int file_;
 };
 
-void note_block(const Program& program, std::string_view kind, const upper::Block& block, upper::Flags flags) {
-    program.note(kind, block.user, block.seq, digest(block.bytes.first(block.bytes.size() - kCheckBytes)),
-                  (flags.in_doubt ? 1 : 0) + (flags.may_repeat ? 2 : 0));
+void note_block(const Program& program, std::string_view kind, const upper::Block& block,
+                upper::Flags flags) {
+  program.note(kind, block.user, block.seq, digest(block.bytes.first(block.bytes.size() - kCheckBytes)),
+               (flags.in_doubt ? 1 : 0) + (flags.may_repeat ? 2 : 0));
 }
 
 class Recorder final : public upper::Application {
@@ -229,8 +230,10 @@ class SiteRecorder final : public Receiver {
 
 void live(Program& program, const Pool& pool) {
   Recorder recorder(program, pool.network());
-  if (program.text("shared").empty()) return pool.run_upper(program.whole("index"), recorder, program.options());
-  DurableApplication application(program.text("shared"), [&](int site) { return std::make_unique<SiteRecorder>(program, site); },
+  if (program.text("shared").empty())
+    return pool.run_upper(program.whole("index"), recorder, program.options());
+  DurableApplication application(program.text("shared"),
+                                 [&](int site) { return std::make_unique<SiteRecorder>(program, site); },
                                  {.sender = &recorder, .checkpoint_bytes = 1 << 16});
   program.note("start");
   pool.run_upper(program.whole("index"), application, program.options());

@@ -80,7 +80,8 @@ TEST(Downlink, IsBlankWhileItsUpperNodeHandsNothingIn) {
                                      {"at_s: 0.1, do: reboot, for_s: 0.1", 1.0 / 3},
                                      {"at_s: 0.1, do: pause, for_s: 0.1", 1.0 / 3},
                                      {"at_s: 0, do: kill", 1.0}}) {
-    const Report report = play({"pool.uppers=2", "simulation.shared_storage=false", fmt::format("events=[{{{}, node: upper-0}}]", event)});
+    const Report report = play({"pool.uppers=2", "simulation.shared_storage=false",
+                                fmt::format("events=[{{{}, node: upper-0}}]", event)});
     const Report::Json& downlink = report.json["downlink"];
     EXPECT_NEAR(report.json["sites"][0]["downlink_blank_share"], share, 0.05) << event;
     EXPECT_EQ(report.json["sites"][1]["downlink_blank_share"], 0) << event;
