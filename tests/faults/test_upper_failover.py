@@ -175,7 +175,10 @@ class UpperFailover(FaultTest):
     def test_application_that_shares_nothing_is_never_failed_over(self) -> None:
         pool = self.serving(Pool(sites=2, uppers=2, etcd=True))
         first, second = pool.uppers
-        for ran in pool.command("move", pool.site, second, check=False), pool.command("drain", first, check=False):
+        for ran in (
+            pool.command("move", pool.site, second, check=False),
+            pool.command("drain", first, check=False),
+        ):
             self.assertEqual(ran.status, 2)
             self.assertIn("does not share its storage", ran.output)
         pool.kill(first)

@@ -34,7 +34,9 @@ def shared_calls(nodes: Iterable[list[Record]]) -> list[Record]:
             elif record.kind in CALLS:
                 known = calls.setdefault(name, record)
                 if known._replace(time=0) != record._replace(time=0):
-                    raise AssertionError(f"site-{name[0]} has two calls of number {name[1]}: {known}; {record}")
+                    raise AssertionError(
+                        f"site-{name[0]} has two calls of number {name[1]}: {known}; {record}"
+                    )
                 calls[name] = min(known, record)
     return [calls[name] for name in sorted(calls)]
 
