@@ -40,6 +40,13 @@ Real processes in separate network namespaces, with etcd and `DurableApplication
 
 The one blank slot was not traced. The simulator has none in the same steps. Simulated, `sim-scale-upper-lost` now plays 99.5% of its downlink, refuses nothing, and releases each block within 29 ms.
 
+| Fresh schedules | Moves | Takeovers | Failures |
+| --- | --- | --- | --- |
+| 30,000 of `ledger`, from seed 300,000 | 5,575 | 8,319 | none of safety; 3 left a site without uplink |
+| 5,000 of `faults`, `disasters` and `stale`, from seed 50,000 | 230 | 797 | none |
+
+An earlier search found [U165](bugs/U165-marked-orphan-counted-as-lost.md), which needs no move.
+
 ## Left open
 
 - A node that is heard and cannot sync is not taken over.

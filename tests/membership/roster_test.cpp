@@ -99,7 +99,7 @@ TEST_F(RosterTest, ABadMapNamesItsFault) {
            {head + R"("nodes": {}, "since": [1]})", "'since'"},
            {head + R"("nodes": {}, "since": {"site-0": 5}})", "after this version"},
            {head + R"("nodes": {"server-3": "out"}})", "0 to 2"},
-           {head + R"("nodes": {"upper-0": "out"}})", "not server-N or site-N"},
+           {head + R"("nodes": {"switch": "out"}})", "not server-N, site-N or upper-N"},
            {head + R"("nodes": {"site-0": 1}})", "must be in, draining"}}) {
     EXPECT_THAT([&] { Roster(settings, bad.first); }, ThrowsMessage<InputError>(HasSubstr(bad.second)));
   }
