@@ -42,7 +42,7 @@ The one blank slot was not traced. The simulator has none in the same steps. Sim
 
 | Fresh schedules | Moves | Takeovers | Failures |
 | --- | --- | --- | --- |
-| 30,000 of `ledger`, from seed 300,000 | 5,575 | 8,319 | none of safety; 3 left a site without uplink |
+| 30,000 of `ledger`, from seed 300,000 | 5,575 | 8,319 | none of safety; 3 left a site without uplink, each with two servers of which one was replaced and came back, as in H92 |
 | 5,000 of `faults`, `disasters` and `stale`, from seed 50,000 | 230 | 797 | none |
 
 An earlier search found [U165](bugs/U165-marked-orphan-counted-as-lost.md), which needs no move.
