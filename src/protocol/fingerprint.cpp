@@ -20,6 +20,8 @@ struct Term {
   std::int64_t most;  ///< a greater value is taken for chance, when explaining
   double per_unit = 1;
   std::array<std::string_view, 3> words = {};
+  /// What releases without this term had. That adds nothing, so that such a node differs only in its version.
+  std::int64_t earlier = 0;
 
   std::string text(std::int64_t other) const {
     if (!words[0].empty() && other <= most) return std::string(words.at(other));
@@ -116,9 +118,9 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     Term{"pool.sharing", s.share_between_servers ? 1 : 0, 1, 1, {"false", "true"}},
                     Term{"fronthaul.pacing", s.pacing ? 1 : 0, 1, 1, {"false", "true"}},
                     Term{"fronthaul.compression", s.fixed_width, 16},
-                    Term{"carrier.scs_khz", s.scs_khz, 30},
-                    Term{"carrier.ul_layers", s.ul_layers, 4},
-                    Term{"carrier.dl_layers", s.dl_layers, 4},
+                    Term{"carrier.scs_khz", s.scs_khz, 30, 1, {}, 30},
+                    Term{"carrier.ul_layers", s.ul_layers, 4, 1, {}, 1},
+                    Term{"carrier.dl_layers", s.dl_layers, 4, 1, {}, 1},
                     Term{"carrier.block_check", static_cast<int>(s.block_check), 1, 1, {"pool", "crc"}}};
 }
 
@@ -138,7 +140,7 @@ std::uint32_t fingerprint_of(const Settings& settings, std::uint32_t version) {
   const auto terms = terms_of(settings, version);
   std::uint32_t sum = 0;
   for (std::size_t i = 0; i < terms.size(); ++i)
-    sum += weight(i) * static_cast<std::uint32_t>(terms[i].value);
+    sum += weight(i) * static_cast<std::uint32_t>(terms[i].value - terms[i].earlier);
   return sum;
 }
 
