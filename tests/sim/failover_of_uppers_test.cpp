@@ -50,6 +50,11 @@ TEST(UpperFailover, TheSitesOfASilentNodeAreSharedOutAndServedWithinSixtyMillise
   }
 }
 
+TEST(UpperFailover, ANodeThatHearsNobodyIsStoppedByItsStorageAlone) {
+  Simulator simulator(pool("{at_s: 0.03, do: partition, nodes: [upper-0]}"));
+  EXPECT_THAT(of_uppers(simulator, millis(90)), ElementsAre(0, 3, 3));
+}
+
 TEST(UpperFailover, ANodeThatHasRunForHalfASecondTakesItsSitesBack) {
   Simulator simulator(pool("{at_s: 0.01, do: kill, node: upper-0, for_s: 0.05}", 0.65));
   EXPECT_THAT(of_uppers(simulator, millis(550), Counter::sites_covered), ElementsAre(0, 1, 1));
