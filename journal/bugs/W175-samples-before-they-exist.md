@@ -11,4 +11,4 @@ No sample left a site before its slot had ended, so the pool's own timing was ri
 
 **Fix.** A radio is asked when the slot has ended. Only one that `foresees` is asked sooner, which a program of your own cannot choose.
 
-**Test.** `ru.LargeSlot.ARealRadioIsNotAskedBeforeTheSlotHasEnded`.
+**Test.** `ru.LargeSlot.ARealRadioIsNotAskedBeforeTheSlotHasEnded`, and `shapes.RadioTime.*` through a `fapi::Site`.

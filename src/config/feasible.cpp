@@ -64,6 +64,9 @@ void check_sizes(const Deployment& deployment, const Values& values) {
   }
   if (const std::string cause = why_too_many_layers(s, s.carrier(0)); !cause.empty())
     fail(values, {"carrier.ul_layers"}, cause);
+  if (s.by_symbol && s.phy.combine_at_radio)
+    fail(values, {"radio.hands_over", "radio.combining"},
+         "a radio unit needs a whole slot to combine its antennas");
   if (s.uppers > s.sites) {
     fail(values, {"pool.uppers"},
          fmt::format("{} upper nodes are more than the {} sites", s.uppers, s.sites));

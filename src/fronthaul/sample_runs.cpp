@@ -10,8 +10,8 @@ std::size_t most_runs(const Section& section, std::size_t mtu) { return 2 * (2 *
 
 }  // namespace
 
-SampleRuns::SampleRuns(Arena& arena, const Section& section, std::size_t mtu)
-    : runs_(arena, most_runs(section, mtu)), section_(section) {}
+SampleRuns::SampleRuns(Arena& arena, const Section& section, std::size_t mtu, bool in_two)
+    : runs_(arena, most_runs(section, mtu) + (in_two ? 2 * section.antennas : 0)), section_(section) {}
 
 SampleRuns::SampleRuns(Arena& arena, const SampleRuns& whole)
     : runs_(arena, whole.joined_),

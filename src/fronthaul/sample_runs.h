@@ -9,8 +9,8 @@ namespace ranpool::fronthaul {
 class SampleRuns {
  public:
   SampleRuns() = default;
-  /// False afterwards if the arena is full.
-  SampleRuns(Arena& arena, const Section& section, std::size_t mtu);
+  /// False afterwards if the arena is full. If it may come `in_two`, each antenna's first symbols are a run.
+  SampleRuns(Arena& arena, const Section& section, std::size_t mtu, bool in_two = false);
   /// Another hold on the same datagrams, for a job. `whole` is whole.
   SampleRuns(Arena& arena, const SampleRuns& whole);
 

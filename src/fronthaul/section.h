@@ -32,6 +32,8 @@ struct Section {
 
   bool operator==(const Section&) const = default;
   int end_symbol() const { return first_symbol + symbols; }
+  /// Whether it has symbols both before this one of the slot, and from it on.
+  bool straddles(int symbol) const { return first_symbol < symbol && symbol < end_symbol(); }
   /// The pool names an uplink slot by its last tick. O-RAN's subframe and slotId are those of its first.
   Slot first_tick(Slot slot) const { return slot - ticks + 1; }
   /// Only a carrier of the greatest width is sure to be whole.

@@ -4,16 +4,27 @@ namespace ranpool::fronthaul {
 
 UplaneWriter::UplaneWriter(Slot slot, std::span<const SectionData> sections)
     : slot_(slot), sections_(sections) {
-  for (const SectionData& entry : sections) bytes_ += entry.section.bytes();
+  for (const SectionData& entry : sections)
+    bytes_ += entry.section.prb_bytes() * entry.section.prbs * entry.section.antennas *
+              (entry.end() - entry.first());
 }
 
 void UplaneWriter::fill(EcpriWriter& writer) {
   for (; !done(); ++section_, row_ = 0) {
-    if (!fill_run(writer)) return;
+    const SectionData& entry = sections_[section_];
+    const int symbols = entry.section.symbols;
+    const int rows = entry.section.antennas * symbols;
+    // A run has no gaps, so some of the symbols take one for each antenna.
+    const int step = entry.end() - entry.first() == symbols ? rows : symbols;
+    for (int start = 0; start < rows; start += step) {
+      const int end = start + step - symbols + entry.end();
+      row_ = std::max(row_, start + entry.first());
+      if (row_ < end && !fill_run(writer, end)) return;
+    }
   }
 }
 
-bool UplaneWriter::fill_run(EcpriWriter& writer) {
+bool UplaneWriter::fill_run(EcpriWriter& writer, int rows) {
   const Section& section = sections_[section_].section;
   if (writer.room() < kSampleRunBytes + kUplaneOverheadBytes + phy::bfp_prb_bytes(section.width))
     return false;
@@ -21,19 +32,19 @@ bool UplaneWriter::fill_run(EcpriWriter& writer) {
   WireWriter run = writer.extend(wire_size<SampleRun>());
   const std::size_t start = (writer.bytes().size() + 3) / 4 * 4;
   const int first = row_ * section.prbs + prb_;
-  const bool fitted = fill_section(writer);
+  const bool fitted = fill_section(writer, rows);
   run.put(SampleRun{section.id, section.width, static_cast<std::uint16_t>(first),
                     static_cast<std::uint16_t>(row_ * section.prbs + prb_ - first),
                     static_cast<std::uint16_t>(writer.bytes().size() - start)});
   return fitted;
 }
 
-bool UplaneWriter::fill_section(EcpriWriter& shared) {
+bool UplaneWriter::fill_section(EcpriWriter& shared, int rows) {
   // All in locals, since a store of bytes could change anything else and it would be loaded again.
   EcpriWriter writer = shared;
-  const auto [section, data] = sections_[section_];
+  const Section section = sections_[section_].section;
+  const std::uint8_t* const data = sections_[section_].data;
   const std::uint32_t timing = PlaneHeader::timing_of(section.first_tick(slot_), 0);
-  const int rows = section.antennas * section.symbols;
   int row = row_;
   int prb = prb_;
   int antenna = row / section.symbols;

@@ -12,6 +12,13 @@ namespace ranpool::fronthaul {
 struct SectionData {
   Section section;
   const std::uint8_t* data = nullptr;  ///< each antenna's symbols in turn
+  /// Only the slot's symbols from `from` up to `to` are sent. The section has at least one of them.
+  std::uint8_t from = 0;
+  std::uint8_t to = kSymbolsPerSlot;
+
+  /// The same, counted among the section's own symbols.
+  int first() const { return std::max(from - section.first_symbol, 0); }
+  int end() const { return std::min<int>(to - section.first_symbol, section.symbols); }
 };
 
 /// A vendor message before each uplink section's messages in a datagram. It lets a server see that a block is
@@ -54,9 +61,9 @@ class UplaneWriter {
   std::size_t bytes() const { return bytes_; }
 
  private:
-  /// These return whether the rest of the current section fitted.
-  bool fill_run(EcpriWriter& writer);
-  bool fill_section(EcpriWriter& shared);
+  /// These return whether the current section fitted, up to that row.
+  bool fill_run(EcpriWriter& writer, int rows);
+  bool fill_section(EcpriWriter& shared, int rows);
 
   Slot slot_ = 0;
   std::span<const SectionData> sections_;

@@ -30,15 +30,17 @@ void recompress_spurs(const nr::PuschPdu& pdu, const nr::Iq* grid, int width, st
 
 }  // namespace
 
-void compress_allocated(const nr::PuschPdu& pdu, std::span<const nr::Iq> samples, int width,
-                        MutableBytes out) {
-  if (pdu.nr_of_symbols == nr::kGridSymbols) return compression::compress_bfp(samples, width, out);
+void compress_allocated(const nr::PuschPdu& pdu, std::span<const nr::Iq> samples, int width, MutableBytes out,
+                        int from, int to) {
+  from = std::max(from, pdu.start_symbol_index);
+  const int symbols = std::min(to, pdu.start_symbol_index + pdu.nr_of_symbols) - from;
+  if (symbols == nr::kGridSymbols) return compression::compress_bfp(samples, width, out);
   const std::size_t stream_bytes = sample_bytes(1, pdu.rb_size, width, pdu.nr_of_symbols);
   for (; !samples.empty();
        samples = samples.subspan(nr::grid_elements(pdu.rb_size)), out = out.subspan(stream_bytes)) {
-    compression::compress_bfp(
-        samples.subspan(pdu.start_symbol_index * pdu.subcarriers(), pdu.nr_of_symbols * pdu.subcarriers()),
-        width, out.first(stream_bytes));
+    compression::compress_bfp(samples.subspan(from * pdu.subcarriers(), symbols * pdu.subcarriers()), width,
+                              out.subspan(sample_bytes(1, pdu.rb_size, width, from - pdu.start_symbol_index),
+                                          sample_bytes(1, pdu.rb_size, width, symbols)));
   }
 }
 

@@ -11,9 +11,10 @@ namespace ranpool::phy {
 /// Reception::data.
 void compress_uplink(const Pusch& pusch, std::span<const nr::Iq> samples, int width, MutableBytes out);
 
-/// Its last step alone, which neither combines antennas nor takes out spurs.
-void compress_allocated(const nr::PuschPdu& pdu, std::span<const nr::Iq> samples, int width,
-                        MutableBytes out);
+/// Its last step alone, which neither combines antennas nor takes out spurs. It writes only the slot's
+/// symbols from `from` up to `to`.
+void compress_allocated(const nr::PuschPdu& pdu, std::span<const nr::Iq> samples, int width, MutableBytes out,
+                        int from = 0, int to = nr::kGridSymbols);
 
 /// Allocates what the calling thread will need for it, which the first call would otherwise do.
 void prepare_uplink_compression(const Config& config);

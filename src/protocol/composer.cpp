@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include "protocol/sample_windows.h"
 #include "protocol/timing.h"
 
 namespace ranpool::protocol {
@@ -92,7 +93,16 @@ fronthaul::Section uplink_section(const Settings& settings, const phy::Pusch& pu
 }
 
 std::int64_t uplink_bytes(const Settings& settings, const phy::Pusch& pusch) {
-  return settings.uplink_copies * link_bytes(settings, uplink_section(settings, pusch));
+  const fronthaul::Section section = uplink_section(settings, pusch);
+  std::int64_t bytes = link_bytes(settings, section);
+  if (settings.by_symbol) {
+    bytes += (2 * section.antennas - 1) * std::int64_t{fronthaul::kSampleRunBytes};
+    // A block with few early symbols is sent faster after the slot's end, and pays for that rate.
+    const int late =
+        section.straddles(kEarlySymbols) ? section.end_symbol() - kEarlySymbols : section.symbols;
+    bytes = std::max(bytes, bytes * late * (kSlotTime + kMostEarly) / (section.symbols * kSlotTime));
+  }
+  return settings.uplink_copies * bytes;
 }
 
 std::int64_t uplink_bytes(const Settings& settings, int prbs, int mcs) {

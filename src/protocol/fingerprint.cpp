@@ -121,7 +121,8 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     Term{"carrier.scs_khz", s.scs_khz, 30, 1, {}, 30},
                     Term{"carrier.ul_layers", s.ul_layers, 4, 1, {}, 1},
                     Term{"carrier.dl_layers", s.dl_layers, 4, 1, {}, 1},
-                    Term{"carrier.block_check", static_cast<int>(s.block_check), 1, 1, {"pool", "crc"}}};
+                    Term{"carrier.block_check", static_cast<int>(s.block_check), 1, 1, {"pool", "crc"}},
+                    Term{"radio.hands_over", s.by_symbol ? 1 : 0, 1, 1, {"slots", "symbols"}}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

@@ -54,11 +54,25 @@ std::optional<std::vector<SampleWindow>> lay_out(const std::vector<double>& weig
   return windows;
 }
 
+// Only where the link would otherwise be idle.
+void start_early(std::vector<SampleWindow>& windows, const std::vector<double>& weights, Nanos most) {
+  const Slot period = std::ssize(windows);
+  Nanos busy_until = 0;
+  for (Slot tick = 0; tick < 2 * period; ++tick) {
+    if (weights[tick % period] == 0) continue;
+    SampleWindow& window = windows[tick % period];
+    const Nanos early = tick < period ? 0 : std::min(slot_start(tick) + window.start - busy_until, most);
+    window = {window.start - early, window.length + early};
+    busy_until = slot_start(tick) + window.end();
+  }
+}
+
 }  // namespace
 
 SampleWindows::SampleWindows(const Settings& settings) : full_(1) {
   const std::vector<double> weights = weights_of(settings);
-  const Nanos latest = Timing(settings).longest_window;
+  const Timing timing(settings);
+  const Nanos latest = timing.longest_window;
   for (Nanos low = kSlotTime, high = latest; low <= high;) {
     const Nanos middle = std::midpoint(low, high);
     if (auto windows = lay_out(weights, middle, latest)) {
@@ -68,11 +82,20 @@ SampleWindows::SampleWindows(const Settings& settings) : full_(1) {
       high = middle - 1;
     }
   }
+  if (!settings.by_symbol) return;
+  // The grants must be at the sites by then.
+  const Nanos granted = std::max(timing.grants, timing.uplink.dealt) + settings.fibre_delay;
+  start_early(full_, weights, std::clamp<Nanos>(kSlotTime - granted, 0, kMostEarly));
 }
 
 SampleWindow SampleWindows::at(Slot tick, Stretch stretch) const {
   const SampleWindow& most = full(tick);
   const int steps = stretch == kUnknownStretch ? kSteps : stretch - kNoStretch;
+  // The time before the slot's end costs the cores nothing, so it is taken first.
+  if (most.start < 0) {
+    const Nanos gain = (most.length - kSlotTime) * steps / kSteps;
+    return {std::max(most.start, -gain), kSlotTime + gain};
+  }
   const Nanos start = most.start * steps / kSteps;
   return {start, kSlotTime + (most.end() - kSlotTime) * steps / kSteps - start};
 }

@@ -10,7 +10,7 @@ namespace ranpool::protocol {
 /// When the sites send one tick's samples. Each spreads its own evenly, so the window's length says how many
 /// bytes the tick may have of the link and of each port.
 struct SampleWindow {
-  Nanos start = 0;  ///< from the slot's end
+  Nanos start = 0;  ///< from the slot's end. Before that, only its first kEarlySymbols are sent
   Nanos length = kSlotTime;
 
   Nanos end() const { return start + length; }
@@ -18,6 +18,11 @@ struct SampleWindow {
   constexpr auto fields() { return std::tie(start, length); }
   bool operator==(const SampleWindow&) const = default;
 };
+
+/// With `Settings::by_symbol`, a window may start once this many symbols have ended. Fewer would not keep the
+/// link busy until the slot's end.
+inline constexpr int kEarlySymbols = 6;
+inline constexpr Nanos kMostEarly = kSlotTime * (kSymbolsPerSlot - kEarlySymbols) / kSymbolsPerSlot;
 
 /// Server, before its first grant of a slot whose window is not the plain one.
 struct Pace {

@@ -103,6 +103,9 @@ struct Settings {
   /// way.
   int uplink_copies = 1;
   bool pacing = true;
+  /// The radios have each symbol as it ends, which gives a TDD link a quarter more time. It is off since not
+  /// every radio can, so turn it on if yours do and the link is full (journal/sample-windows.md).
+  bool by_symbol = false;
   int fixed_width = 0;  ///< 0 is adaptive
 
   phy::Config phy;

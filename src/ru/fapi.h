@@ -124,7 +124,8 @@ class Site {
 
   /// Fills in an admitted PDU's resource elements, by antenna, symbol and subcarrier. There is room for all
   /// 14 symbols, and only its own are used. Not called before the
-  /// slot has ended.
+  /// slot has ended. But with `radio.hands_over: symbols` it may also be called once symbols 0 to 5 have
+  /// ended, and only those are then read.
   virtual void receive(Slot slot, const PuschPdu& pdu, std::span<nr::Iq> samples) = 0;
   /// Asked at the start: whether the radio maps and precodes each PDU's `bits` itself. Otherwise it gets
   /// `symbols`, and a slot is left blank unless all its blocks lie as a short form of one layer does.

@@ -12,6 +12,9 @@ struct UplinkSection {
   int width = 0;
   /// Laid out as phy::Reception::data, with phy::kReadPadding after it.
   MutableBytes samples;
+  /// The symbols of the slot that are asked for. Earlier ones are in `samples`, and may have been sent.
+  int from_symbol = 0;
+  int to_symbol = kSymbolsPerSlot;
 };
 
 /// One downlink block, for a phy::PdschMapper.
@@ -25,8 +28,9 @@ class Radio {
  public:
   virtual ~Radio() = default;
 
-  /// Fills in the samples of one carrier's admitted sections, which are in PRB order. Called at most once
-  /// for a carrier and slot, and not before the slot has ended unless it `foresees`.
+  /// Fills in the samples of one carrier's admitted sections, which are in PRB order. Each symbol is asked
+  /// for once, and not before it has ended unless it `foresees`. Without `Settings::by_symbol`, all are at
+  /// once.
   virtual void receive(std::span<const UplinkSection> sections) = 0;
   /// A simulated radio knows its samples in advance, and may need more than the slot to work them out. It is
   /// asked early, but its samples leave the site no sooner than a real one's.

@@ -116,8 +116,9 @@ bool Uplink::on_pace(const node::Datagram& datagram, const protocol::Pace& pace)
   OpenSlot* open = find(pace.slot);
   if (open == nullptr) return true;
   const auto [start, length] = pace.window;
-  if (!open->pair.has(datagram.envelope.from) || start < 0 || length <= 0 ||
-      length > context_.timing.longest_window - start)
+  if (!open->pair.has(datagram.envelope.from) ||
+      start < (context_.settings.by_symbol ? -protocol::kMostEarly : 0) ||
+      length <= std::max<Nanos>(-start, 0) || length > context_.timing.longest_window - start)
     return false;
   // The two servers differ only if one has missed the dealer's news.
   if (open->granted.blocks == 0 || pace.window.end() > open->window.end()) open->window = pace.window;
@@ -187,7 +188,7 @@ void Uplink::end(Attempt& attempt, End how, Nanos when) {
   mac_.on_outcome(attempt.block, attempt.outcome);
 }
 
-bool Uplink::receive(OpenSlot& open) {
+bool Uplink::receive(OpenSlot& open, std::uint8_t symbols) {
   int prbs = 0;
   const auto end_carrier = [&] {
     if (!captures_.empty()) radio_.receive(captures_);
@@ -195,22 +196,51 @@ bool Uplink::receive(OpenSlot& open) {
   };
   for (; open.received < open.attempts.size(); ++open.received) {
     Attempt& attempt = open.attempts[open.received];
-    if (attempt.section.width == 0) continue;
+    if (attempt.section.width == 0 || attempt.symbols == symbols ||
+        (symbols < kSymbolsPerSlot && !attempt.section.straddles(symbols)))
+      continue;
     const phy::Pusch& pusch = attempt.block.pusch;
     if (!captures_.empty() && captures_.back().pusch.carrier != pusch.carrier) {
       end_carrier();
       if (prbs > phy::kMaxPrbs && radio_.foresees()) return false;
     }
-    attempt.samples = context_.arena.buffer(attempt.section.bytes());
+    if (!attempt.samples) attempt.samples = context_.arena.buffer(attempt.section.bytes());
     if (!attempt.samples) {
       context_.count(node::Counter::out_of_memory);
       continue;
     }
-    captures_.push_back({pusch, attempt.section.width, attempt.samples.bytes()});
+    captures_.push_back({pusch, attempt.section.width, attempt.samples.bytes(),
+                         std::exchange(attempt.symbols, symbols), symbols});
     prbs += pusch.pdu.rb_size * pusch.antennas;
   }
   end_carrier();
   return true;
+}
+
+void Uplink::start_early(OpenSlot& open) {
+  open.started_early = true;
+  open.early_sections = {context_.arena, open.attempts.size()};
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+  for (Attempt& attempt : open.attempts) {
+    if (attempt.section.width != 0) bytes += attempt.section.bytes();
+    // No block may be whole at a server before the site has kept it.
+    if (!attempt.samples || !attempt.section.straddles(protocol::kEarlySymbols) ||
+        count == open.early_sections.size())
+      continue;
+    attempt.early_symbols = protocol::kEarlySymbols;
+    open.early_sections[count++] = {attempt.section, attempt.samples.data(), 0, attempt.early_symbols};
+  }
+  open.early = {open.slot, open.early_sections.span().first(count)};
+  pace(open, bytes);
+}
+
+// After a late grant, the rest goes faster. Catching up at once would flood the switch.
+void Uplink::pace(OpenSlot& open, std::size_t bytes) const {
+  open.paced_from =
+      std::max(slot_end(open.slot) + open.window.start, std::min(context_.now, slot_end(open.slot)));
+  open.first_byte = open.early.bytes_done();
+  open.end_byte = bytes;
 }
 
 void Uplink::start_stream(OpenSlot& open) {
@@ -219,7 +249,7 @@ void Uplink::start_stream(OpenSlot& open) {
   for (const Attempt& attempt : open.attempts) {
     if (attempt.samples && !attempt.ended && count < open.sections.size() &&
         custody_.keep(attempt.block, attempt.section.width, attempt.samples.bytes())) {
-      open.sections[count++] = {attempt.section, attempt.samples.data()};
+      open.sections[count++] = {attempt.section, attempt.samples.data(), attempt.early_symbols};
     }
   }
   // What takes longest to decode must not arrive last.
@@ -228,6 +258,7 @@ void Uplink::start_stream(OpenSlot& open) {
     return std::pair(one.section.bytes(), -one.section.id);
   });
   open.stream = {open.slot, sections};
+  pace(open, open.early.bytes() + open.stream.bytes());
 }
 
 Nanos Uplink::advance(OpenSlot& open) {
@@ -238,26 +269,50 @@ Nanos Uplink::advance(OpenSlot& open) {
   if (open.undecided == 0) tell_limit(open);
   // After a stall, samples that can no longer be answered would only delay the ones that can.
   if (now + settings.fibre_delay > slot_start(open.slot) + context_.timing.last_result) return kNever;
-  if (!open.captured) {
-    // A simulated radio works ahead, each site at its own time, and at once if it has much to do.
-    const bool works_ahead = open.undecided == 0 && radio_.foresees();
-    const Nanos due = works_ahead ? slot_start(open.slot) + phase_ * 3 / 4 : slot_end(open.slot);
-    if (now < due && (!works_ahead || open.granted.antenna_prbs <= phy::kMaxPrbs)) return due;
-    open.captured = true;
-  }
-  if (open.received < open.attempts.size()) {
-    if (!receive(open)) return now;
+  const Nanos wake = capture(open);
+  return std::min(wake, send(open));
+}
+
+Nanos Uplink::capture(OpenSlot& open) {
+  const Nanos now = context_.now;
+  const Nanos end = slot_end(open.slot);
+  const bool starts_early = open.window.start < 0 && !open.started_early && now < end;
+  // A simulated radio works ahead, each site at its own time, and at once if it has much to do.
+  const bool works_ahead = open.undecided == 0 && radio_.foresees();
+  const Nanos due =
+      works_ahead ? slot_start(open.slot) + phase_ * 3 / 4 + std::min<Nanos>(open.window.start, 0) : end;
+  open.captured |= now >= due || (works_ahead && open.granted.antenna_prbs > phy::kMaxPrbs);
+  if (open.captured) {
+    if (open.received == open.attempts.size()) return kNever;
+    if (!receive(open, kSymbolsPerSlot)) return now;
+    if (starts_early) start_early(open);
     start_stream(open);
+    return kNever;
   }
-  while (!open.stream.done()) {
-    const Nanos due = slot_end(open.slot) + open.window.start +
-                      protocol::next_paced(settings, context_.self.index(),
-                                           open.window.length * context_.timing.samples_window / kSlotTime,
-                                           open.stream.bytes_done(), open.stream.bytes());
+  if (!starts_early) return due;
+  if (now < end + open.window.start) return std::min(due, end + open.window.start);
+  while (!receive(open, radio_.foresees() ? kSymbolsPerSlot : protocol::kEarlySymbols)) {
+  }
+  open.received = 0;
+  start_early(open);
+  return due;
+}
+
+Nanos Uplink::send(OpenSlot& open) {
+  const Nanos now = context_.now;
+  const Nanos span = slot_end(open.slot) + open.window.end() - open.paced_from;
+  while (!open.early.done() || !open.stream.done()) {
+    const bool is_early = !open.early.done();
+    Nanos due = open.paced_from +
+                protocol::next_paced(context_.settings, context_.self.index(),
+                                     span * context_.timing.samples_window / kSlotTime,
+                                     open.early.bytes_done() + open.stream.bytes_done() - open.first_byte,
+                                     open.end_byte - open.first_byte);
+    if (!is_early) due = std::max(due, slot_end(open.slot));
     if (now < due) return due;
     std::size_t done = open.stream.sections_done();
     outbox_.readdress(open.pair.owner, open.pair.standby);
-    outbox_.add_samples({open.slot}, open.stream);
+    outbox_.add_samples({open.slot}, is_early ? open.early : open.stream);
     outbox_.flush();
     for (; done < open.stream.sections_done(); ++done) {
       Attempt& attempt = open.attempts[open.sections[done].section.id & ~protocol::kGrantedByStandby];

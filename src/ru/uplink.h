@@ -32,6 +32,8 @@ class Uplink {
     Outcome outcome;             ///< as it stands if nothing more arrives
     fronthaul::Section section;  ///< its width is 0 until it is granted
     Buffer samples;
+    std::uint8_t symbols = 0;        ///< of the slot, that the radio has given
+    std::uint8_t early_symbols = 0;  ///< that are in the slot's `early` stream
     bool ended = false;
   };
   struct OpenSlot {
@@ -47,15 +49,27 @@ class Uplink {
     std::size_t received = 0;  ///< the attempts that the radio is through with
     ArenaArray<fronthaul::SectionData> sections;
     fronthaul::UplaneWriter stream;
+    bool started_early = false;
+    ArenaArray<fronthaul::SectionData> early_sections;
+    fronthaul::UplaneWriter
+        early;  ///< the first symbols, which go first if the window starts within the slot
+    /// These bytes of both streams are spread from then to the window's end.
+    Nanos paced_from = 0;
+    std::size_t first_byte = 0;
+    std::size_t end_byte = 0;
   };
 
   OpenSlot* find(Slot slot);
   void plan(Slot slot);
   /// Takes samples from the radio, about one full carrier's at a time, so that timers are not held up.
-  /// Returns whether it has all.
-  bool receive(OpenSlot& open);
+  /// Returns whether it has that many `symbols` of all.
+  bool receive(OpenSlot& open, std::uint8_t symbols);
+  void start_early(OpenSlot& open);
   void start_stream(OpenSlot& open);
-  /// Captures and sends what is due, and returns when there is more to do.
+  void pace(OpenSlot& open, std::size_t bytes) const;
+  /// These do what is due, and return when there is more to do.
+  Nanos capture(OpenSlot& open);
+  Nanos send(OpenSlot& open);
   Nanos advance(OpenSlot& open);
   void end(Attempt& attempt, history::End how, Nanos when);
   void tell_limit(OpenSlot& open);

@@ -40,6 +40,16 @@ TEST(SampleWindows, ASlotAt15KilohertzHasBothOfItsTicks) {
   EXPECT_EQ(SampleWindows(network("", 40, 15)).at(1, kFullStretch), (SampleWindow{0, 2 * kSlotTime}));
 }
 
+TEST(SampleWindows, BySymbolTheTimeBeforeTheSlotsEndIsTakenFirst) {
+  Settings settings = network("DDDSU");
+  settings.by_symbol = true;
+  const SampleWindows windows(settings);
+  EXPECT_EQ(windows.at(4, kNoStretch), SampleWindow{});
+  EXPECT_EQ(windows.delay(windows.stretch_for(4, micros(780))), 0);
+  EXPECT_EQ(windows.at(4, kFullStretch), (SampleWindow{-kMostEarly, kMostEarly + micros(1155)}));
+  EXPECT_EQ(windows.delay(kFullStretch), micros(655));
+}
+
 TEST(SampleWindows, AShortDeadlineLeavesNothingToStretch) {
   Settings settings = network("DDDSU");
   settings.deadline = micros(1300);
@@ -80,6 +90,8 @@ TEST(SampleWindows, NoneOverlapOrEndLateInAnyMixOfCarriers) {
         Settings settings = network(pattern, fdd, khz);
         settings.deadline = micros(deadline);
         SCOPED_TRACE(testing::Message() << pattern << ' ' << fdd << ' ' << khz << ' ' << deadline);
+        expect_apart_and_in_time(settings);
+        settings.by_symbol = true;
         expect_apart_and_in_time(settings);
       }
     }

@@ -36,6 +36,8 @@ class CarryingRadio final : public ru::Radio {
 
   void receive(std::span<const ru::UplinkSection> sections) override {
     for (const ru::UplinkSection& section : sections) {
+      // What stands for the samples has no symbols, and was all written with the first ones.
+      if (section.from_symbol > 0) continue;
       Transmission sent = devices_.transmission(section.pusch);
       if (config_.phy.kind == phy::Config::Kind::kLdpc) {
         sent.snr_db =

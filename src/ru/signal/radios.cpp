@@ -11,7 +11,10 @@ namespace ranpool::ru {
 namespace {
 
 void compress(std::span<const nr::Iq> samples, const UplinkSection& section) {
-  phy::compress_uplink(section.pusch, samples, section.width, section.samples);
+  if (section.to_symbol - section.from_symbol == kSymbolsPerSlot)
+    return phy::compress_uplink(section.pusch, samples, section.width, section.samples);
+  phy::compress_allocated(section.pusch.pdu, samples, section.width, section.samples, section.from_symbol,
+                          section.to_symbol);
 }
 
 class SubcarrierRadio final : public Radio {

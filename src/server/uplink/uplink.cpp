@@ -169,9 +169,8 @@ UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
   const bool is_late =
       since > timing.finish_target &&
       since > timing.finish_target + (parts_.admission.policy().samples(number).end() - kSlotTime) / 2;
-  parts_.context.count(since < kSlotTime ? Counter::rx_early
-                       : is_late         ? Counter::rx_late
-                                         : Counter::rx_on_time);
+  const Nanos first = kSlotTime - (parts_.context.settings.by_symbol ? protocol::kMostEarly : 0);
+  parts_.context.count(since < first ? Counter::rx_early : is_late ? Counter::rx_late : Counter::rx_on_time);
   UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
   if (slot == nullptr || slot->site_boot != datagram.envelope.boot) return nullptr;
   prefetch_to_write(slot->attempts.span().data(),
@@ -190,7 +189,8 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
     fronthaul::Section section = protocol::uplink_section(context.settings, attempt.pusch);
     section.id = run.section;
     section.width = run.width;
-    attempt.samples = {context.arena, section, protocol::fronthaul_limit(context.settings)};
+    attempt.samples = {context.arena, section, protocol::fronthaul_limit(context.settings),
+                       context.settings.by_symbol};
     attempt.mine = slot.is_owner == (index == run.section);
   }
   Slice kept = context.keep(datagram, messages);

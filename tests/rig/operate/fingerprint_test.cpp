@@ -29,6 +29,7 @@ std::map<std::string, Change> changes() {
       {"carrier.block_check", {"crc"}},
       {"carrier.tdd", {"DDDSU"}},
       {"radio.combining", {"radio"}},
+      {"radio.hands_over", {"symbols"}},
       {"radio.kept_mb", {"8", "a site's own memory"}},
       {"harq.deadline_us", {"2500"}},
       {"harq.plan_lead_slots", {"3"}},
