@@ -259,11 +259,12 @@ struct SoftChunk {
 struct LinkNews {
   std::uint32_t arrived = 0;    ///< bytes from the link in the last slot, if they have seen a queue on it
   std::uint32_t link_time = 0;  ///< that the samples of the slot before wanted, in nanoseconds
-  std::int32_t pressure =
-      0;  ///< its bytes that were refused for want of a longer window, less those by the cores
+  /// Its bytes that were refused for want of a longer window, less those that the cores refused.
+  std::int32_t pressure = 0;
   std::uint8_t stretch = 0;  ///< the greatest Stretch that any of them has
   std::uint8_t needed = 0;   ///< and that any port or site needed
-  constexpr auto fields() { return std::tie(arrived, link_time, pressure, stretch, needed); }
+  std::uint8_t barred = 0;   ///< the most that any of them takes off the full one
+  constexpr auto fields() { return std::tie(arrived, link_time, pressure, stretch, needed, barred); }
 };
 
 /// Up the dealing tree: link bytes that the senders give up for good, and bytes that they still want.

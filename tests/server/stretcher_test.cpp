@@ -49,6 +49,16 @@ TEST_F(Stretching, APeakIsForgottenSlowly) {
   EXPECT_EQ(play(100), 500);
 }
 
+TEST_F(Stretching, ACloseCallShortensTheWindowForATimeThoughTheLinkIsFull) {
+  play(1000);
+  stretcher.tick(0.8);
+  EXPECT_EQ(play(1100, 500), 1155);
+  stretcher.tick(0.9);
+  EXPECT_LT(play(1100, 500), 1090);
+  for (int period = 0; period < 26; ++period) play(1100, 500);
+  EXPECT_EQ(play(1100, 500), 1155);
+}
+
 TEST_F(Stretching, CoresThatRefuseMoreThanTheLinkGetTheirTimeBack) {
   play(1000);
   for (int period = 0; period < 4; ++period) play(500, 100, 300);

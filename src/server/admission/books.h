@@ -72,7 +72,8 @@ struct HostBooks {
   SlotRing<WindowPage> window;
   protocol::SampleWindows windows;
   alignas(64) std::atomic<protocol::Stretch> stretch =
-      protocol::kUnknownStretch;  ///< as the dealer last said
+      protocol::kUnknownStretch;              ///< as the dealer last said
+  std::atomic<protocol::Stretch> barred = 0;  ///< as in LinkNews
 };
 
 }  // namespace ranpool::server

@@ -107,7 +107,8 @@ void Dealer::close(Table& table, int tier) {
                 on_wire(std::int64_t{sum.news.link_time} + report.news.link_time),
                 signed_on_wire(std::int64_t{sum.news.pressure} + report.news.pressure),
                 std::max(sum.news.stretch, report.news.stretch),
-                std::max(sum.news.needed, report.news.needed)};
+                std::max(sum.news.needed, report.news.needed),
+                std::max(sum.news.barred, report.news.barred)};
   }
   table.news = sum.news;
   if (sum.tier == tiers_.size()) {
@@ -169,7 +170,7 @@ void Dealer::answer(NodeId child, const Table& table, int tier, std::int64_t byt
 }
 
 bool Dealer::on_deal(const LinkDeal& answer) {
-  if (answer.tier >= tiers_.size()) return false;
+  if (answer.tier >= tiers_.size() || !protocol::is_plausible(answer.slot)) return false;
   if (answer.tier == 0) {
     listener_(answer);
     return true;

@@ -35,9 +35,18 @@ class Stretcher {
 
   /// What the windows now take of the time for decoding.
   Nanos delay() const { return books_.windows.delay(stretch()); }
+  /// Once a slot, with the most of the usual time for decoding that any result took. No sum of work shows a
+  /// slow host's widest block, or a site that sends late.
+  void tick(double latest_result) {
+    if (latest_result < kCloseCall || delay() == 0) return;
+    const int unused = stretch() == protocol::kUnknownStretch ? 0 : protocol::kFullStretch - stretch();
+    const int barred = std::min<int>(unused + kBarred, protocol::kFullStretch);
+    if (barred > books_.barred) books_.barred = static_cast<protocol::Stretch>(barred);
+  }
 
   /// These two are about the slot before the deal's, which has been answered.
-  protocol::LinkNews news_of(Slot slot, double link_bytes_per_slot, const HostPort& port) const {
+  protocol::LinkNews news_of(Slot slot, double link_bytes_per_slot, const HostPort& port) {
+    if (slot % kSlotsToRegain == 0 && books_.barred > 0) --books_.barred;
     const WindowPage& page = books_.window[slot];
     const std::int64_t wanted = page.wanted.get(slot);
     const Nanos at_host =
@@ -45,7 +54,8 @@ class Stretcher {
     return {.link_time = on_wire(std::llround(static_cast<double>(wanted) * kSlotTime / link_bytes_per_slot)),
             .pressure = signed_on_wire(page.pressure.get(slot)),
             .stretch = stretch(),
-            .needed = with_headroom(slot, at_host)};
+            .needed = with_headroom(slot, at_host),
+            .barred = books_.barred};
   }
   /// A longer window leaves the cores less time, so it moves towards whichever refuses less.
   void on_news(Slot slot, const protocol::LinkNews& news) {
@@ -54,14 +64,18 @@ class Stretcher {
     const int needed = std::max(news.needed, with_headroom(slot, news.link_time));
     const int most = is_first || news.pressure > 0 ? protocol::kFullStretch : news.stretch + kRise;
     const int next = news.pressure < 0 ? news.stretch - kFall : std::clamp(needed, news.stretch - 1, most);
-    books_.stretch.store(static_cast<protocol::Stretch>(std::max<int>(next, protocol::kNoStretch)),
-                         std::memory_order_relaxed);
+    const int allowed = std::min(next, protocol::kFullStretch - news.barred);
+    books_.stretch = static_cast<protocol::Stretch>(std::max<int>(allowed, protocol::kNoStretch));
   }
 
  private:
   /// The most that the stretch gains in a slot with no refusal, and what it loses if the cores are short.
   static constexpr int kRise = 24;
   static constexpr int kFall = 48;
+  /// A result this late bars so much of the stretch, of which one step comes back in so many slots.
+  static constexpr double kCloseCall = 0.85;
+  static constexpr int kBarred = 32;
+  static constexpr Slot kSlotsToRegain = 4;
 
   /// The next slot may have half as much again.
   protocol::Stretch with_headroom(Slot slot, Nanos time) const {

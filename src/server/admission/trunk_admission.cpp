@@ -16,6 +16,7 @@ constexpr Slot kStoppedSlots = 128;
 // A site brings this part of its uplink share to its standby, which may have no other when the owner and the
 // dealer die.
 constexpr double kStandbysPart = 1.0 / 32;
+constexpr int kLongOverdue = 64;
 
 bool is_open(const Request& request) { return request.answer == Answer::kNone; }
 
@@ -104,6 +105,7 @@ bool TrunkAdmission::tick(Nanos now, const cores::Measurements& measured) {
                                   last.refusals.get(slot - 1) > 0);
   const double link = governor_.bytes_per_slot();
   const auto largest = static_cast<double>(protocol::uplink_bytes(settings_, settings_.prbs, phy::kMaxMcs));
+  stretcher_.tick(measured.latest_result);
   cores_.tick(now, measured,
               std::max(stretcher_.delay(), static_cast<Nanos>(std::min(largest / link, 1.0) * kSlotTime)));
   for (Way& way : ways_) {
@@ -216,11 +218,15 @@ void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
   // No larger block is worth the dealer's credit, since it could not cross the link in time.
   const double largest = governor_.open_share() * governor_.bytes_per_slot() * kCoreUse *
                          static_cast<double>(timing_.last_result - timing_.samples_due) / kSlotTime;
+  // A loan queues behind the window's end, and a stretched window has already taken that time.
+  const Nanos delay = direction == Direction::kUplink ? samples(queue.slot).end() - kSlotTime : 0;
+  const double unstretched =
+      1 - 2 * static_cast<double>(delay) / static_cast<double>(timing_.last_result - timing_.samples_due);
   LinkArbiter::Wants wants;
   for (const Request& request : waiting) {
     if (!is_open(request)) continue;
     (request.is_conforming() ? wants.conforming : wants.excess) += request.bytes;
-    if (request.owed && request.bytes <= largest)
+    if (request.owed && request.bytes <= largest * (request.waited < kLongOverdue ? unstretched : 1))
       wants.overdue = std::max<std::int64_t>(wants.overdue, request.bytes);
   }
   link.change_wants(queue.slot, queue.wants, wants);
@@ -337,6 +343,12 @@ std::optional<protocol::LinkReport> TrunkAdmission::take_report(Nanos now, Nanos
     report->downlink = direction == Direction::kDownlink;
     const Slot last = slot_at(now) - 1;
     if (!report->downlink) {
+      // The dealers trade in bytes a slot, so a server that has missed a change of the stretch floods
+      // nothing.
+      const double slots = samples(report->slot).slots();
+      for (std::uint32_t* wants : {&report->overdue, &report->conforming, &report->excess})
+        *wants = on_wire(std::llround(std::ceil(*wants / slots)));
+      report->spare = on_wire(static_cast<std::int64_t>(report->spare / slots));
       report->news = stretcher_.news_of(report->slot - 1, governor_.bytes_per_slot(), cores_.port());
       report->news.arrived = on_wire(path_[last].arrived.get(last));
     }
@@ -346,7 +358,8 @@ std::optional<protocol::LinkReport> TrunkAdmission::take_report(Nanos now, Nanos
 }
 
 void TrunkAdmission::on_deal(Nanos now, const protocol::LinkDeal& deal) {
-  way_of(deal.downlink ? Direction::kDownlink : Direction::kUplink).link.on_deal(deal.slot, deal.bytes);
+  const auto bytes = std::llround(deal.bytes * (deal.downlink ? 1 : samples(deal.slot).slots()));
+  way_of(deal.downlink ? Direction::kDownlink : Direction::kUplink).link.on_deal(deal.slot, bytes);
   path_[slot_at(now)].delivered.raise(slot_at(now), deal.news.arrived);
   if (!deal.downlink) stretcher_.on_news(deal.slot - 1, deal.news);
 }
