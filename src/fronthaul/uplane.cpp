@@ -4,9 +4,13 @@ namespace ranpool::fronthaul {
 
 UplaneWriter::UplaneWriter(Slot slot, std::span<const SectionData> sections)
     : slot_(slot), sections_(sections) {
-  for (const SectionData& entry : sections)
-    bytes_ += entry.section.prb_bytes() * entry.section.prbs * entry.section.antennas *
-              (entry.end() - entry.first());
+  // Headers count, since they are most of a narrow block, and all sites send those at the same time.
+  for (const SectionData& entry : sections) {
+    const Section& section = entry.section;
+    const int symbols = entry.end() - entry.first();
+    bytes_ += (section.prb_bytes() * section.prbs + kUplaneOverheadBytes) * section.antennas * symbols +
+              kSampleRunBytes * (symbols == section.symbols ? 1 : section.antennas);
+  }
 }
 
 void UplaneWriter::fill(EcpriWriter& writer) {
@@ -19,7 +23,9 @@ void UplaneWriter::fill(EcpriWriter& writer) {
     for (int start = 0; start < rows; start += step) {
       const int end = start + step - symbols + entry.end();
       row_ = std::max(row_, start + entry.first());
-      if (row_ < end && !fill_run(writer, end)) return;
+      if (row_ >= end) continue;
+      if (!fill_run(writer, end)) return;
+      bytes_done_ += kSampleRunBytes;
     }
   }
 }
@@ -80,9 +86,9 @@ bool UplaneWriter::fill_section(EcpriWriter& shared, int rows) {
     }
   }
   shared = writer;
+  bytes_done_ += (next - first) + (row - row_) * kUplaneOverheadBytes;
   row_ = row;
   prb_ = prb;
-  bytes_done_ += next - first;
   return row == rows;
 }
 
