@@ -107,6 +107,8 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   }
   open->granted.add(attempt.block);
   attempt.section = section;
+  if (context_.now > slot_end(slot) + open->window.start)
+    open->late_bytes += static_cast<std::int64_t>(section.bytes());
   attempt.outcome.server = server;
   --open->undecided;
   return true;
@@ -235,7 +237,6 @@ void Uplink::start_early(OpenSlot& open) {
   pace(open, bytes);
 }
 
-// After a late grant, the rest goes faster. Catching up at once would flood the switch.
 void Uplink::pace(OpenSlot& open, std::size_t bytes) const {
   open.paced_from =
       std::max(slot_end(open.slot) + open.window.start, std::min(context_.now, slot_end(open.slot)));
@@ -252,11 +253,14 @@ void Uplink::start_stream(OpenSlot& open) {
       open.sections[count++] = {attempt.section, attempt.samples.data(), attempt.early_symbols};
     }
   }
-  // What takes longest to decode must not arrive last.
   const std::span sections = open.sections.span().first(count);
-  std::ranges::sort(sections, std::greater(), [](const fronthaul::SectionData& one) {
-    return std::pair(one.section.bytes(), -one.section.id);
-  });
+  // A stretched window leaves little time after its end, so what takes longest to decode must not arrive
+  // last.
+  if (open.window.end() > kSlotTime) {
+    std::ranges::sort(sections, std::greater(), [](const fronthaul::SectionData& one) {
+      return std::pair(one.section.bytes(), -one.section.id);
+    });
+  }
   open.stream = {open.slot, sections};
   pace(open, open.early.bytes() + open.stream.bytes());
 }
@@ -300,7 +304,11 @@ Nanos Uplink::capture(OpenSlot& open) {
 
 Nanos Uplink::send(OpenSlot& open) {
   const Nanos now = context_.now;
-  const Nanos span = slot_end(open.slot) + open.window.end() - open.paced_from;
+  if (open.end_byte == 0) return kNever;
+  // The link has no room for a late grant to make up for the time that it missed within the slot.
+  const Nanos missed =
+      std::max<Nanos>(-open.window.start, 0) * open.late_bytes / static_cast<std::int64_t>(open.end_byte);
+  const Nanos span = slot_end(open.slot) + open.window.end() + missed - open.paced_from;
   while (!open.early.done() || !open.stream.done()) {
     const bool is_early = !open.early.done();
     Nanos due = open.paced_from +

@@ -57,6 +57,7 @@ class Uplink {
     Nanos paced_from = 0;
     std::size_t first_byte = 0;
     std::size_t end_byte = 0;
+    std::int64_t late_bytes = 0;  ///< that were granted after the window had begun
   };
 
   OpenSlot* find(Slot slot);

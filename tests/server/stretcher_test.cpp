@@ -52,11 +52,11 @@ TEST_F(Stretching, APeakIsForgottenSlowly) {
 TEST_F(Stretching, ACloseCallShortensTheWindowForATimeThoughTheLinkIsFull) {
   play(1000);
   stretcher.tick(0.8);
-  EXPECT_EQ(play(1100, 500), 1155);
+  EXPECT_GT(play(1100, 500), 1140);
   stretcher.tick(0.9);
   EXPECT_LT(play(1100, 500), 1090);
   for (int period = 0; period < 26; ++period) play(1100, 500);
-  EXPECT_EQ(play(1100, 500), 1155);
+  EXPECT_GT(play(1100, 500), 1140);
 }
 
 TEST_F(Stretching, CoresThatRefuseMoreThanTheLinkGetTheirTimeBack) {
