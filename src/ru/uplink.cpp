@@ -107,8 +107,9 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   }
   open->granted.add(attempt.block);
   attempt.section = section;
-  if (context_.now > slot_end(slot) + open->window.start)
-    open->late_bytes += static_cast<std::int64_t>(section.bytes());
+  const auto bytes = static_cast<std::int64_t>(section.bytes() + fronthaul::uplane_overhead_bytes(section));
+  open->granted_bytes += bytes;
+  if (context_.now > slot_end(slot) + open->window.start) open->late_bytes += bytes;
   attempt.outcome.server = server;
   --open->undecided;
   return true;
@@ -223,9 +224,7 @@ void Uplink::start_early(OpenSlot& open) {
   open.started_early = true;
   open.early_sections = {context_.arena, open.attempts.size()};
   std::size_t count = 0;
-  std::size_t bytes = 0;
   for (Attempt& attempt : open.attempts) {
-    if (attempt.section.width != 0) bytes += attempt.section.bytes();
     // No block may be whole at a server before the site has kept it.
     if (!attempt.samples || !attempt.section.straddles(protocol::kEarlySymbols) ||
         count == open.early_sections.size())
@@ -234,14 +233,6 @@ void Uplink::start_early(OpenSlot& open) {
     open.early_sections[count++] = {attempt.section, attempt.samples.data(), 0, attempt.early_symbols};
   }
   open.early = {open.slot, open.early_sections.span().first(count)};
-  pace(open, bytes);
-}
-
-void Uplink::pace(OpenSlot& open, std::size_t bytes) const {
-  open.paced_from =
-      std::max(slot_end(open.slot) + open.window.start, std::min(context_.now, slot_end(open.slot)));
-  open.first_byte = open.early.bytes_done();
-  open.end_byte = bytes;
 }
 
 void Uplink::start_stream(OpenSlot& open) {
@@ -262,7 +253,6 @@ void Uplink::start_stream(OpenSlot& open) {
     });
   }
   open.stream = {open.slot, sections};
-  pace(open, open.early.bytes() + open.stream.bytes());
 }
 
 Nanos Uplink::advance(OpenSlot& open) {
@@ -304,23 +294,24 @@ Nanos Uplink::capture(OpenSlot& open) {
 
 Nanos Uplink::send(OpenSlot& open) {
   const Nanos now = context_.now;
-  if (open.end_byte == 0) return kNever;
+  if (open.early.done() && open.stream.done()) return kNever;
   // The link has no room for a late grant to make up for the time that it missed within the slot.
-  const Nanos missed =
-      std::max<Nanos>(-open.window.start, 0) * open.late_bytes / static_cast<std::int64_t>(open.end_byte);
-  const Nanos span = slot_end(open.slot) + open.window.end() + missed - open.paced_from;
+  const Nanos missed = std::max<Nanos>(-open.window.start, 0) * open.late_bytes / open.granted_bytes;
+  const Nanos start = slot_end(open.slot) + open.window.start + missed;
+  const Nanos end = start + open.window.length * context_.timing.samples_window / kSlotTime;
+  const Nanos early_end =
+      std::max(start + (end - start) * static_cast<std::int64_t>(open.early.bytes()) / open.granted_bytes,
+               slot_end(open.slot));
   while (!open.early.done() || !open.stream.done()) {
     const bool is_early = !open.early.done();
-    Nanos due = open.paced_from +
-                protocol::next_paced(context_.settings, context_.self.index(),
-                                     span * context_.timing.samples_window / kSlotTime,
-                                     open.early.bytes_done() + open.stream.bytes_done() - open.first_byte,
-                                     open.end_byte - open.first_byte);
-    if (!is_early) due = std::max(due, slot_end(open.slot));
+    fronthaul::UplaneWriter& stream = is_early ? open.early : open.stream;
+    const auto [from, to] = is_early ? std::pair(start, early_end) : std::pair(early_end, end);
+    const Nanos due = from + protocol::next_paced(context_.settings, context_.self.index(), to - from,
+                                                  stream.bytes_done(), stream.bytes());
     if (now < due) return due;
     std::size_t done = open.stream.sections_done();
     outbox_.readdress(open.pair.owner, open.pair.standby);
-    outbox_.add_samples({open.slot}, is_early ? open.early : open.stream);
+    outbox_.add_samples({open.slot}, stream);
     outbox_.flush();
     for (; done < open.stream.sections_done(); ++done) {
       Attempt& attempt = open.attempts[open.sections[done].section.id & ~protocol::kGrantedByStandby];

@@ -53,11 +53,8 @@ class Uplink {
     ArenaArray<fronthaul::SectionData> early_sections;
     fronthaul::UplaneWriter
         early;  ///< the first symbols, which go first if the window starts within the slot
-    /// These bytes of both streams are spread from then to the window's end.
-    Nanos paced_from = 0;
-    std::size_t first_byte = 0;
-    std::size_t end_byte = 0;
-    std::int64_t late_bytes = 0;  ///< that were granted after the window had begun
+    std::int64_t granted_bytes = 0;  ///< as the streams count them
+    std::int64_t late_bytes = 0;     ///< of those, granted after the window had begun
   };
 
   OpenSlot* find(Slot slot);
@@ -67,7 +64,6 @@ class Uplink {
   bool receive(OpenSlot& open, std::uint8_t symbols);
   void start_early(OpenSlot& open);
   void start_stream(OpenSlot& open);
-  void pace(OpenSlot& open, std::size_t bytes) const;
   /// These do what is due, and return when there is more to do.
   Nanos capture(OpenSlot& open);
   Nanos send(OpenSlot& open);

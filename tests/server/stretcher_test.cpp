@@ -55,7 +55,7 @@ TEST_F(Stretching, ACloseCallShortensTheWindowForATimeThoughTheLinkIsFull) {
   EXPECT_GT(play(1100, 500), 1140);
   stretcher.tick(0.9);
   EXPECT_LT(play(1100, 500), 1090);
-  for (int period = 0; period < 26; ++period) play(1100, 500);
+  for (int period = 0; period < 30; ++period) play(1100, 500);
   EXPECT_GT(play(1100, 500), 1140);
 }
 
