@@ -47,7 +47,9 @@ None of the runs of the last three rows broke the promise. Neither version was p
 
 At true time a surge with a crash still breaks it in most plays on the default transport: see [the costs](../true-time-costs.md).
 
-**Test.** `cases.sim-admit-crash-as-downlink-surges`, which is marked as open.
+The figures above are from before [the cores' test was rewritten](../one-demand-test.md). `cases.sim-admit-crash-as-downlink-surges` now holds on its 15 seeds, but about one drawn surge in a thousand is still late.
+
+**Test.** `cases.sim-admit-crash-in-surge-of-large-sites`, which is marked as open.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
 On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.

@@ -95,9 +95,10 @@ std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
     if (settings.carries(first_carrier_ + carrier, Direction::kUplink, slot))
       plan_carrier(carrier, carriers - turn);
   }
-  std::ranges::rotate(plan_, std::ranges::partition_point(plan_, [&](const ru::PlannedBlock& block) {
-                        return block.pusch.carrier >= first_carrier_ + first_turn_;
-                      }));
+  const auto wrapped = std::ranges::partition_point(plan_, [&](const ru::PlannedBlock& block) {
+    return block.pusch.carrier >= first_carrier_ + first_turn_;
+  });
+  std::rotate(plan_.begin(), wrapped, plan_.end());
   if (!plan_.empty()) first_turn_ = credit_.is_short ? (first_turn_ + 1) % carriers : 0;
   return plan_;
 }

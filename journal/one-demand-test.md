@@ -1,0 +1,66 @@
+# One test for the cores
+
+**Problem.** On the busy hour, 0.6.0 carried one carrier a core with the cores 11% used. Five tests each kept a reserve, and none knew the TDD pattern. A site without tokens got one slot of the cores in five, a shard had 1.2 slots for five slots' packets,
+and the downlink was forecast as its mean, though DDDSU hands none in during the first millisecond of an uplink burst.
+
+**Decision.** The library `cores` has one running sum with one margin, and forecasts each slot of the pattern ([the rules](../docs/admission.md#cores)). [Credits](credits.md) came with it. Figures are simulated unless marked.
+
+## Why the prototype was late
+
+A prototype with one test had a margin of 0.4 of the booked jobs, and broke promise 5 in 4 of 600 surges (seeds 7810099, 7810330, 7810374 and 7810527). All four have servers of one or two cores, on UDP with an MTU under 4,000. Three are late only after a crash.
+Two were traced slot by slot, in the first draft of this ledger, which failed on them too. Packets and downlink were most of the work there, so a share of the jobs is almost no margin. Refusals and polling grew by 0.15 cores after four slots had been granted.
+In 7810527 one shard's plans waited up to 800 us, while a floor for the downlink kept that shard full. So the margin is now a time, a crash costs up to 0.2 cores, a shard may delay its next uplink slot by only 100 us, and the downlink's floor holds only against the margin.
+
+## Each change
+
+PRBs refused, in %, on one seed of 0.08 to 0.1 s. A is `sim-admit-tdd-cores`, and B is `capacity.yaml` with DDDSU at 100 sites. *Hard* is nine surges that a draft or 0.6.0 had failed, so it is no fresh test. Each row keeps those above it.
+
+| change | A | B | hard, broken |
+| --- | --- | --- | --- |
+| 0.6.0, which also blanks 2.6 to 2.7% | 29.0 | 57.9 | 2 |
+| One sum, a head start of 250 us, 1.5 slots for a shard's packets, and a floor for the downlink | | | 7 or more |
+| The floor holds only against the margin, and a shard's lag counts as backlog. Nothing is blank | 5.6 | 13.5 | 4 |
+| A shard has 45% of the window, but not the next uplink slot's time; forecasts by phase; 0.2 cores for a crash; a forgotten booking of the port | 1.4 | 7.6 | 0 |
+| Only what does not fit is offered to the standby | 1.4 | 5.8 | |
+| A head start of 450 us | 0.6 | 0.6 | 1 |
+
+A block's serial part now also counts after a partner's crash. That took `sim-admit-three-surges-and-brief-crash` from 11 broken seeds of 60 to 5, where 0.6.0 has 3.
+
+Close calls were played live by themselves, once, in a surge with a crash on UDP. The two surges were 0.09 and 0% late with them, and 0.31 and 0.37% without. They cost 9% of the uplink there, and 13% on DPDK.
+
+## Result
+
+| simulated | 0.6.0 | now |
+| --- | --- | --- |
+| 1,000 fresh surges (`--seed 6400000 --mixed 0`) that break promise 5 | 0 | 1, with 9 late slots |
+| 800 fresh disasters (`--seed 6500000`) that fail, or leave a site unserved | | 0 |
+| The most sites that `field.yaml` holds, over those with no admission through a crash | 53% | 62% |
+| The same for `capacity.yaml` with DDDSU | | 83% |
+
+The aim for the last two was 85%. At 44 sites of `field.yaml`, the servers refused almost only in the run's first uplink slot. Its samples are fully stretched, since no load has been seen, and the whole stretch comes off the window.
+
+Live, on `busy-hour.yaml`, by turns, in runs of 1.5 s on one or two seeds. The host was an AMD EPYC with AVX2 only, and its virtual CPUs waited for their host. Neither version *carried* even one carrier a core there, so the aim of four times 0.6.0 is not shown.
+
+| carriers a core | uplink, Mbit/s a carrier of about 16: 0.6.0 | now | blank, %: 0.6.0 | now |
+| --- | --- | --- | --- | --- |
+| 1, DPDK | 12.6 to 13.7 | 13.0 to 14.0 | 18 to 27 | 0.9 to 12 |
+| 2 | 10.5 to 12.1 | 11.7 to 12.8 | 11 to 12 | 0.8 to 1.9 |
+| 3 | 6.6 to 7.6 | 8.9 to 9.6 | 11 to 13 | 1.0 to 2.5 |
+| 4 | 5.8 | 6.8 to 7.0 | 8.6 | 1.6 to 1.7 |
+| 1, real UDP packets | 10.3 | 12.6 | 16 | 0.5 |
+| 2 | 7.1 | 7.8 | 17 | 2.0 |
+
+The pool's own late slots were at most 0.01% in both. But more slots were late where the rig was late too: a median of 2.8% against 1.7. All ten runs now passed the 1% of those that promise 5 allows, and five of nine did in 0.6.0. A fuller window absorbs less of a site's delay.
+On four two-core servers at 10, 12 and 16 carriers a core, it delivered 9.5, 9.0 and 5.4 Mbit/s a carrier against 9.9, 8.0 and 4.5, and blanked 3.7 to 6.3% against 3.0 to 5.3. Both versions broke promise 5 in a surge with a crash on that host.
+On a quiet host of that kind, a draft delivered 14.6 at four a core, with the cores 52% busy, where `policy: fifo` collapsed to 7.5. 0.6.0 was not played beside it.
+
+## What failed
+
+- Taking a partner to leave as much here as this host leaves it, in place of the bound of half its time, carried 4% less in 81 surges and was no safer.
+- Booking 98% of the window, or giving excess the head start, each broke one more of those 81.
+- Offering a block that would only queue carried 2.5% less in 104 surges, and refused more bystanders. It is deleted. An owner with two standbys no longer finds the idler one first, and the test of that refused 6 blocks of 120 without it.
+- It is not half the size. The library and its adapter have about 1,080 lines and 31 constants, where the ledger, the meter and their books had about 900 lines. The rules for starved blocks and for the downlink all stayed.
+- Decoding in parts stays. A block keeps its size for life, so one that a slow host refused for good would leave its user stuck.
+- `sim-admit-half-idle-refuses` refuses 22%, where 4 was asked, and a stadium leaves the cores 53% busy, where 75 was asked.
+
+Not tried: learning the packets' cost apart from the jobs', and counting a stretched window of samples from its start.
