@@ -62,3 +62,5 @@ On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_b
 - That case has a heavy bystander whose waiting wide blocks kept its small ones out of its cut plans. A plan of up to 16 entries is now not cut. A least headroom of 4 did as well, but cost a deep overload 14% of its uplink.
 - A cost scale that follows two slots had fewer late slots when the hosts slowed, but took a slow decoder's spread for a slowdown.
 - An admission that did not land: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.
+
+Under `DDDSU`, 6 of 1,300 drawn surges were late through a crash: see [the samples' windows](../sample-windows.md#what-is-left).

@@ -1,0 +1,67 @@
+# Spreading a TDD slot's samples
+
+## The problem
+
+A site sent a slot's samples in the next 500 us, so under `DDDSU` the link idled for four slots in five. Kestrel's quiet hour was 70% refused with the link 18% used.
+
+## The bound
+
+The first symbol ends 464 us before its slot does, and a sample that leaves over 1,810 us after it is of no use. That is 2,274 us, or 28 MB at 100 Gbit/s, with no time to decode.
+A crash needs 200 us of silence and two decodings of the last block, for which 450 us are kept. That leaves about 1,620 us by symbol, and 1,155 us for whole slots.
+The pool reaches 1,440 us and 1,155 us. A busy carrier of four antennas has about 79 kB in its mean uplink slot, so 160 need 1,010 us before any burst.
+
+## The design
+
+[Admission](../docs/admission.md#the-samples-window) has the rules. Sites still pace evenly, and the whole pool has one window, so the sum of their rates is known and the switch needs almost no queue.
+
+- Choosing the window after a slot's own plans would be exact, but the cores have granted by then.
+- Giving each site a short turn in the window would make blocks arrive evenly. By estimate, random turns need about half of a 1 MB queue, and a shard has too few sites to deal exact ones. It was not built.
+- A packet for each symbol has the same O-RAN messages, but 56 runs for a block of four antennas, and 14 datagrams even from a site that would fill one. So there is one early pass, of six symbols, with 8 runs and at most one more datagram. Only that form was built and measured.
+
+## What each change gains
+
+Simulated with the modelled PHY, at 100 Gbit/s with a queue of 1 MB. Figures are shares of PRBs refused, from one run each. No slot was late.
+
+| network | plain window | stretched | and by symbol |
+| --- | --- | --- | --- |
+| 96 busy carriers | 35% | 0 | 0 |
+| 128 busy carriers on 40 cores | | 1.1% | |
+| 160 busy carriers on 40 cores, by seed | | 7.0%, 10.8% | 0.06%, 0.84%, 0.09% |
+| Kestrel under `DDDSU`, by seed | 70% | 2.3%, 20.7% | 0, 0 |
+
+With the real PHY and eight carriers, sending by symbol changed neither the link's bytes nor the pool's busy time in two digits.
+
+| change | without | with |
+| --- | --- | --- |
+| The stretch comes off the cores' time, and is at most half of it | 7 of 400 TDD surges late | none, as in 0.6.0 (before the cores' rewrite) |
+| Pacing counts headers | a queue of 447 kB on a full link | 151 kB |
+| Headroom of a half | 1.9% refused with an eighth | none |
+| Blocks that neither server takes count against the stretch | a slow pool delivers 186 Mbit/s | 223, as with no stretch |
+| The largest block goes first only in a stretched window | 20 late slots in 45 crashes without TDD | 3 |
+
+## Live
+
+Eight busy carriers overload 10 Gbit/s, on 16 cores of an AMD EPYC of family 25. Each entry is the range of three seeds of 1 s, played by turns with the plain window. The last two rows also have the cores' rewrite and credits.
+Every late slot coincided with a late thread of the rig.
+
+| window | DPDK: Mbit/s | on time, % | UDP packets: Mbit/s | on time, % |
+| --- | --- | --- | --- | --- |
+| plain | 101 to 118 | 99.7 to 99.8 | 97 to 109 | 99.5 to 99.7 |
+| stretched, heeding no close call | 117 to 127 | 98.6 to 99.6 | 100 to 123 | 97.3 to 98.4 |
+| the same by symbol | 124 to 144 | 98.6 to 99.8 | 107 to 120 | 95.3 to 98.3 |
+| plain, played again | 100 to 113 | 99.5 to 99.7 | 74 to 105 | 98.4 to 99.2 |
+| stretched | 108 to 144 | 99.5 to 99.6 | 76 to 100 | 98.8 to 99.6 |
+| by symbol | 118 to 137 | 99.3 to 99.7 | 88 to 117 | 98.7 to 99.4 |
+
+So on that host close calls keep the window short. The gain is 3 to 27% on DPDK, and on UDP there is one only by symbol. The simulated factor of over two has not been shown live.
+
+## What failed
+
+- The guess that blocks arrive evenly through the window, so that the cores lose little. A site with one block delivers it at the very end. Taking only 0.6 of the stretch off the cores' time cut refusals from 21% to 4% with the old ledger, but nothing bounds it.
+- A first live play, on a host that stalled, was mostly worse than no stretch. The window stayed long while the cores refused.
+- Pacing afresh at the slot's end bunched datagrams of 48 kB, and overflowed the switch. Stale windows, headers and late grants were blamed first. All three were mended, and none was the cause.
+
+## What is left
+
+With the cores' rewrite, 6 of 1,300 drawn surges under `DDDSU` break promise 5, each by 1 to 8 slots of a server that crashed. Five are short of cores, and one of those never stretches. Seed 51780043 is short of link. None was traced.
+The link's half of admission grew, and nothing in the dealers or the governor was deleted.
