@@ -63,5 +63,5 @@ So on that host close calls keep the window short. The gain is 3 to 27% on DPDK,
 
 ## What is left
 
-With the cores' rewrite, 6 of 1,300 drawn surges under `DDDSU` break promise 5, each by 1 to 8 slots of a server that crashed. Five are short of cores, and one of those never stretches. Seed 51780043 is short of link. None was traced.
+With the cores' rewrite, 6 of 1,300 drawn surges under `DDDSU` break promise 5, each by 1 to 8 slots of a server that crashed. 0.6.0 keeps it on those six seeds. Five are short of cores, and one of those never stretches. Seed 51780043 is short of link. None was traced.
 The link's half of admission grew, and nothing in the dealers or the governor was deleted.

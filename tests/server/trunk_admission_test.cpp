@@ -107,6 +107,14 @@ class OneHost : public testing::Test {
   Slot slot_ = 0;
 };
 
+TEST_F(OneHost, ABlockThatCouldNeverCrossItsSitesLinkInTimeIsRefused) {
+  settings.site_gbps = 1;
+  start();
+  EXPECT_EQ(granted({{0, micros(10), 100'000}}), 1);
+  EXPECT_EQ(granted({{0, micros(10), 300'000, UINT8_MAX}}), 0);
+  EXPECT_EQ(last_cause, Cause::kSiteLink);
+}
+
 TEST_F(OneHost, ABystandersBurstGoesBeforeASurge) {
   start();
   std::vector<Asked> asked(40, {0, micros(50)});

@@ -165,6 +165,12 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
     bytes += request.bytes;
     if (bytes > settings_.site_gbps / 8 * kSlotTime * slots && &request != requests.data())
       request.refuse(Cause::kSiteLink);
+    // But not if it could never cross in time.
+    if (posting.direction == Direction::kUplink && !request.is_recovery &&
+        8.0 * request.bytes / settings_.uplink_copies >
+            std::min(settings_.site_gbps, settings_.port_gbps) *
+                static_cast<double>(timing_.last_result - timing_.samples_due + kSlotTime))
+      request.refuse(settings_.site_gbps < settings_.port_gbps ? Cause::kSiteLink : Cause::kPort);
     queue.requests.push_back(request);
   }
   if (posting.direction == Direction::kUplink) stretcher_.on_asked_by_a_site(slot, bytes);
