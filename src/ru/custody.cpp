@@ -222,6 +222,7 @@ bool Custody::from_upper(const node::Datagram& datagram) {
   // With no term it may be for the clock.
   if (!marks_.on_upper(datagram.envelope, *tenure)) return tenure->term != 0;
   recaller_.set_upper(datagram.envelope.from);
+  const Boot reader = protocol::reader_of(datagram.envelope.boot, tenure->term);
   std::optional<RunId> named;
   const bool good = fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == Tenure::kType) return true;
@@ -229,7 +230,7 @@ bool Custody::from_upper(const node::Datagram& datagram) {
       return for_each_entry<RunContext>(payload, [&](const RunContext& context) { named = context.run; });
     if (!named && type == Hello::kType) marks_.on_unnamed();
     if (!named) return type == Hello::kType;
-    return named != run_.id() || for_this_run(datagram.envelope.boot, type, payload);
+    return named != run_.id() || for_this_run(reader, type, payload);
   });
   if (named != run_.id()) return good;
   marks_.on_named();
