@@ -86,6 +86,9 @@ class PlanLimit {
 
   /// The indices of the blocks to ask for, in order: the ones that have waited longest.
   std::span<const std::uint16_t> choose(Slot slot, std::span<const PlannedBlock> blocks) {
+    // Nobody answers an empty plan, and no forgotten block is given up while the credit is short.
+    empty_plans_ = blocks.empty() ? std::min(empty_plans_ + 1, kIdleSlots) : 0;
+    if (empty_plans_ == kIdleSlots && credit().is_short) on_answer({}, {});
     const std::size_t limit = this->limit();
     chosen_.resize(blocks.size());
     std::iota(chosen_.begin(), chosen_.end(), 0);
@@ -108,6 +111,8 @@ class PlanLimit {
   /// The credit always has room for this many more than were granted.
   static constexpr int kLeastPrbs = 32;
   static constexpr int kMostSlotsWaiting = 100;
+  /// More than a TDD pattern has between its uplink slots.
+  static constexpr int kIdleSlots = 80;
 
   std::size_t limit() const { return std::min(granted_ + granted_ / 4 + headroom_, most_); }
 
@@ -128,8 +133,9 @@ class PlanLimit {
   int all_prbs_ = 0;
   int least_prbs_ = 0;
   int prbs_ = 0;
-  int refused_ = 0;     ///< lately
-  int slots_lost_ = 0;  ///< in a row
+  int refused_ = 0;      ///< lately
+  int slots_lost_ = 0;   ///< in a row
+  int empty_plans_ = 0;  ///< the same
   std::vector<std::uint16_t> chosen_;
 };
 

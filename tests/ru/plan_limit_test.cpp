@@ -25,5 +25,17 @@ TEST(PlanLimit, TheCreditFallsToALittleOverTheGrantsAndComesBackWhenRefusalsEnd)
   EXPECT_FALSE(limit.credit().is_short);
 }
 
+TEST(PlanLimit, TheCreditComesBackToAnIdleSiteButNotBetweenUplinkSlots) {
+  PlanLimit limit({.sites = 4, .servers = 2, .phy = {}}, 0);
+  for (int slot = 0; slot < 40; ++slot) limit.on_answer({}, {8, 400});
+  const int least = limit.credit().antenna_prbs;
+  Slot slot = 0;
+  while (slot < 40) limit.choose(slot++, {});
+  EXPECT_TRUE(limit.credit().is_short);
+  EXPECT_EQ(limit.credit().antenna_prbs, least);
+  while (slot < 120) limit.choose(slot++, {});
+  EXPECT_FALSE(limit.credit().is_short);
+}
+
 }  // namespace
 }  // namespace ranpool::ru
