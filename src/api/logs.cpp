@@ -64,7 +64,11 @@ class SiteLogs final : public Logs {
   }
 
   std::optional<std::vector<upper::Entry>> ledger(int site) override try {
-    return has_lost(site) ? std::nullopt : claims_.at(site)->writer.ledger(site);
+    if (has_lost(site)) return std::nullopt;
+    Claim& claim = *claims_.at(site);
+    auto entries = claim.writer.ledger(site);
+    claim.is_read = entries.has_value();
+    return entries;
   } catch (const ReplacedError&) {
     release(site);
     return std::nullopt;
@@ -73,6 +77,8 @@ class SiteLogs final : public Logs {
   std::size_t unsynced() override {
     for (auto next = claims_.begin(); next != claims_.end();) {
       const auto& [site, claim] = *next++;
+      // Only `ledger` tells the pool which site's log cannot be read.
+      if (!claim->is_read) continue;
       try {
         claim->settled = claim->writer.calls() - claim->writer.unsynced();
       } catch (const ReplacedError&) {
@@ -96,6 +102,7 @@ class SiteLogs final : public Logs {
     Claim(std::filesystem::path folder, std::size_t checkpoint_bytes)
         : writer(std::move(folder), checkpoint_bytes) {}
     LogWriter writer;
+    bool is_read = false;
     std::uint64_t settled = 0;  ///< its calls that are synced, or never will be
   };
 

@@ -150,16 +150,21 @@ void Succession::claim(int site) {
   seats_.try_emplace(site, shared_, site, map_.pair(site)).first->second.claim(its.claimed);
 }
 
-// Nobody has been told of this term, and its claim was on other storage. So the last holder has lost nothing.
-void Succession::give_back(Seat& seat) {
+// Nobody has been told of this term, and the last holder claims the ledger again. So it has lost nothing.
+void Succession::give_back(Seat& seat, std::string_view cause) {
   Site& its = sites_[seat.index()];
   its.refusal = refusal_of(its);
   seat.drop_ledger();
-  context_.host.log(
-      true,
-      fmt::format("cannot take site-{0}: the application's storage lacks its latest ledger. If it is the "
-                  "same as upper-{1}'s and has been restored, run `ranpool pool adopt DIR site-{0}`",
-                  seat.index(), its.taken_from.upper));
+  context_.host.log(true, fmt::format("cannot take site-{}: {}", seat.index(), cause));
+}
+
+bool Succession::read_ledger(Seat& seat) try { return seat.read_ledger(); } catch (const ReplacedError&) {
+  throw;
+} catch (const std::exception& error) {
+  if (sites_[seat.index()].taken_from.upper == self()) throw;
+  // What has stopped the site's last node would otherwise stop every other in turn.
+  give_back(seat, error.what());
+  return false;
 }
 
 void Succession::advance(Seat& seat) {
@@ -168,7 +173,12 @@ void Succession::advance(Seat& seat) {
   link.follow_store();
   const int last = its.taken_from.upper;
   if (link.turn().is_stale()) {
-    if (last != self() && !link.turn().has_turn()) return give_back(seat);
+    if (last != self() && !link.turn().has_turn()) {
+      return give_back(seat,
+                       fmt::format("the application's storage lacks its latest ledger. If it is the same as "
+                                   "upper-{}'s and has been restored, run `ranpool pool adopt DIR site-{}`",
+                                   last, seat.index()));
+    }
     ++stale_;
     return;
   }
@@ -241,7 +251,7 @@ void Succession::tick() {
     }
     Seat* seat = seat_of(site);
     if (seat == nullptr) continue;
-    if (may_read && seat->read_ledger()) may_read = its.taken_from.upper == self();
+    if (may_read && read_ledger(*seat)) may_read = its.taken_from.upper == self();
     if (seat->link() != nullptr) advance(*seat);
     if (!seat->is_vacant()) continue;
     seats_.erase(site);

@@ -67,7 +67,9 @@ class Succession {
   void ask_for(int site);
   void claim(int site);
   void advance(Seat& seat);
-  void give_back(Seat& seat);
+  /// As Seat::read_ledger. Another node's site is given back if that throws.
+  bool read_ledger(Seat& seat);
+  void give_back(Seat& seat, std::string_view cause);
   void announce();
   void report();
 

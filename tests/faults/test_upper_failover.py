@@ -172,6 +172,36 @@ class UpperFailover(FaultTest):
         self.assertEqual([call for call in second.records("number") if call.place == 0], [])
         judge(pool, since)
 
+    def test_damaged_log_of_one_site_stops_no_other_upper_node(self) -> None:
+        pool = self.start(sharing(3))
+        first, *others = pool.uppers
+        assert pool.etcd
+        pool.etcd.stop()
+        pool.kill(first)
+        log = max((STORAGE / "site-0").glob("*.log"), key=lambda path: int(path.stem))
+        whole = log.read_bytes()
+        log.write_bytes(bytes(8) + whole[8:])
+        pool.etcd.start()
+        pool.expect("both decline", lambda: all(one.metric("sites_declined") == 1 for one in others))
+        for upper, site in zip(others, pool.sites[1:], strict=True):
+            self.assertIn(f"{log} is damaged", upper.log())
+            expect_served_by(pool, upper, site)
+        log.write_bytes(whole)
+        pool.start(first)
+        expect_served_by(pool, first, pool.site)
+        pool.expect("the page ends", lambda: not any(one.metric("sites_declined") for one in others))
+        pool.judge()
+
+    def test_crashes_in_turn_leave_no_doubt_with_shared_storage(self) -> None:
+        pool = self.start(sharing())
+        for node in *pool.servers[:2], pool.site:
+            pool.kill(node)
+            pool.start(node)
+            pool.until("it runs", node.metrics)
+            pool.serve(400)
+        pool.allow(1.2, pool.pages)
+        self.assertEqual(pool.judge().unsettled_ends(), [])
+
     def test_application_that_shares_nothing_is_never_failed_over(self) -> None:
         pool = self.serving(Pool(sites=2, uppers=2, etcd=True))
         first, second = pool.uppers
