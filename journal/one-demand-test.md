@@ -33,11 +33,16 @@ Close calls were played live by themselves, once, in a surge with a crash on UDP
 | simulated | 0.6.0 | now |
 | --- | --- | --- |
 | 1,000 fresh surges (`--seed 6400000 --mixed 0`) that break promise 5 | 0 | 1, with 9 late slots |
+| 700 more (`--seed 5100300`), one of which was among the hard ones | 1 | 5 |
 | 800 fresh disasters (`--seed 6500000`) that fail, or leave a site unserved | | 0 |
 | The most sites that `field.yaml` holds, over those with no admission through a crash | 53% | 62% |
 | The same for `capacity.yaml` with DDDSU | | 83% |
 
-The aim for the last two was 85%. At 44 sites of `field.yaml`, the servers refused almost only in the run's first uplink slot. Its samples are fully stretched, since no load has been seen, and the whole stretch comes off the window.
+So it breaks promise 5 more often than 0.6.0, where the aim was no more often. Four of the six have TDD. One of those has no crash, and overflows the switch's queue (seed 5100657).
+[A patch](paths/no_head_start.patch) for e350a10d gives a slot no head start behind another's samples. With it 1 of those 700 broke, with as many blocks delivered, but they had prompted it, and two of the five held at that commit anyway.
+It is not applied, since a standby then takes no offer in the `SlowCores` tests, and two more unit tests fail. That was not traced.
+
+The aim for the last two rows was 85%. At 44 sites of `field.yaml`, the servers refused almost only in the run's first uplink slot. Its samples are fully stretched, since no load has been seen, and the whole stretch comes off the window.
 
 Live, on `busy-hour.yaml`, by turns, in runs of 1.5 s on one or two seeds. The host was an AMD EPYC with AVX2 only, and its virtual CPUs waited for their host. Neither version *carried* even one carrier a core there, so the aim of four times 0.6.0 is not shown.
 
