@@ -5,14 +5,15 @@
 namespace ranpool::live {
 namespace {
 
-constexpr std::size_t kMaxDatagrams = 4096;
 constexpr std::size_t kArenaBytes = std::size_t{256} << 20;
 constexpr std::size_t kPrefaultBytes = std::size_t{4} << 20;
 
 }  // namespace
 
-Burst::Burst(bool prefault) : arena_(kArenaBytes, prefault ? kPrefaultBytes : 0) {
-  datagrams_.reserve(kMaxDatagrams);
+Burst::Burst() { datagrams_.reserve(kMaxDatagrams); }
+
+Burst::Burst(bool prefault) : Burst() {
+  joiner_.emplace(arena_.emplace(kArenaBytes, prefault ? kPrefaultBytes : 0));
   joined_.reserve(kMaxDatagrams);
 }
 
@@ -20,8 +21,9 @@ void Burst::add(Bytes packet, WallNanos arrived, const Buffer* memory) {
   for_each_datagram(packet, [&](Bytes datagram) {
     if (datagrams_.size() == kMaxDatagrams) return;
     // A damaged piece goes on to the keyed check, which counts it.
-    if (!is_piece(datagram) || !is_sound(datagram)) return datagrams_.push_back({datagram, arrived, memory});
-    if (Buffer whole = joiner_.add(datagram)) {
+    if (!joiner_ || !is_piece(datagram) || !is_sound(datagram))
+      return datagrams_.push_back({datagram, arrived, memory});
+    if (Buffer whole = joiner_->add(datagram)) {
       const Buffer& kept = joined_.emplace_back(std::move(whole));
       datagrams_.push_back({kept.bytes(), arrived, &kept});
     }

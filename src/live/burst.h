@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "live/pieces.h"
@@ -10,7 +11,11 @@ namespace ranpool::live {
 /// Turns the packets of one receive call into datagrams: it opens bundles and joins pieces.
 class Burst {
  public:
+  static constexpr std::size_t kMaxDatagrams = 4096;
+
   explicit Burst(bool prefault);
+  /// For a PortReader: it leaves pieces as they are.
+  Burst();
 
   void clear() {
     datagrams_.clear();
@@ -19,10 +24,16 @@ class Burst {
   /// `packet`, and `memory` if it lies in one, stay as they are until `clear`.
   void add(Bytes packet, WallNanos arrived, const Buffer* memory = nullptr);
   std::span<const Received> datagrams() const { return datagrams_; }
+  /// As PortReader::join. It clears what was there.
+  std::span<const Received> join(const Received& piece) {
+    clear();
+    add(piece.datagram, piece.arrived, piece.memory);
+    return datagrams_;
+  }
 
  private:
-  Arena arena_;
-  Joiner joiner_{arena_};
+  std::optional<Arena> arena_;
+  std::optional<Joiner> joiner_;
   std::vector<Received> datagrams_;
   std::vector<Buffer> joined_;
 };

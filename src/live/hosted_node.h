@@ -64,6 +64,7 @@ class HostedNode final : public node::Host {
   void advance(Nanos time, Nanos limit = kNever);
   /// What arrived after this time may not have been handed in.
   void set_read_until(Nanos time) { read_until_ = time; }
+  void add_readers_time(Nanos spent) { readers_time_ += spent; }
   void hand_in(node::Datagram datagram);
   void hand_back(node::Job& job) { node_->on_job_done(job, now_); }
   /// Calls Node::on_time.
@@ -86,6 +87,7 @@ class HostedNode final : public node::Host {
     if (setup_.hurry) setup_.hurry();
   }
   Nanos overhead_time() const override { return overhead_time_(); }
+  Nanos readers_time() const override { return readers_time_; }
   Nanos time_in_turn() const override { return timebase_ == nullptr ? 0 : timebase_->now() + offset_ - now_; }
   Nanos unread_time() const override { return std::max<Nanos>(now_ - own_time(read_until_), 0); }
   void step_clock(Nanos by) override;
@@ -121,6 +123,7 @@ class HostedNode final : public node::Host {
   Outbox* outbox_;
   Nanos now_ = kLongAgo;  ///< on the node's clock
   Nanos offset_ = 0;
+  Nanos readers_time_ = 0;
   Nanos read_until_ = kNever;
   const Timebase* timebase_ = nullptr;
   Nanos owed_since_ = kNever;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "base/arena.h"
@@ -17,6 +18,23 @@ struct Received {
   const Buffer* memory = nullptr;
 };
 
+/// A further way into a port's queue, for threads that do not have the port.
+class PortReader {
+ public:
+  virtual ~PortReader() = default;
+
+  /// As the port's own, but pieces are not joined. One thread may call these while others have the port and
+  /// its other readers.
+  virtual std::span<const Received> receive() = 0;
+  virtual bool has_more() const = 0;
+
+  // For the thread that has the port.
+  /// The datagram that a piece of the burst completes, if any. It counts as a call of Port::receive.
+  virtual std::span<const Received> join(const Received& piece) = 0;
+  /// Ends the burst. It comes between any two calls of `receive`.
+  virtual void restock() = 0;
+};
+
 /// One socket or NIC queue: a shard's way to the network, or that of a process with one thread. One thread at
 /// a time has it. No call blocks but `wait`, and none allocates.
 ///
@@ -32,6 +50,8 @@ class Port {
   virtual bool has_more() const = 0;
   /// Otherwise `arrived` is only when a packet was polled.
   virtual bool dates_arrivals() const { return true; }
+  /// Null if it can have none. This call allocates, and the port outlives the reader.
+  virtual std::unique_ptr<PortReader> make_reader() { return nullptr; }
 
   /// `datagram` is sealed, has this envelope, and stays as it is until `flush`. Those for one shard of one
   /// receiver leave in the order given. What the network refuses is counted and lost.

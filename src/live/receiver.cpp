@@ -30,9 +30,9 @@ Receiver::Receiver(const Socket& socket) : socket_(socket.number()) {
   }
 }
 
-int Receiver::receive() {
+int Receiver::receive(int most) {
   for (int i = 0; i < count_; ++i) headers_[i].msg_hdr.msg_controllen = sizeof(Control);
-  count_ = std::max(0, recvmmsg(socket_, headers_.data(), kBatch, MSG_DONTWAIT, nullptr));
+  count_ = std::max(0, recvmmsg(socket_, headers_.data(), most, MSG_DONTWAIT, nullptr));
   if (count_ > 0) received_at_ = wall_now();
   return count_;
 }

@@ -20,14 +20,14 @@ class Receiver {
   Receiver(const Receiver&) = delete;
   Receiver& operator=(const Receiver&) = delete;
 
-  /// Every index needs one before the first `receive`.
+  /// Every index that `receive` may fill needs one.
   void set_buffer(int index, std::uint8_t* buffer, std::size_t bytes = kBufferBytes) {
     vectors_[index][0] = {buffer, bytes};
   }
   /// Where the rest of a packet goes that is longer than its buffer.
   void set_overflow(int index, MutableBytes memory) { vectors_[index][1] = {memory.data(), memory.size()}; }
   /// Returns how many packets there were, without waiting.
-  int receive();
+  int receive(int most = kBatch);
 
   std::size_t size(int index) const { return headers_[index].msg_len; }
   /// As much of it as its buffer holds.

@@ -33,12 +33,26 @@ class ServerRuntime {
   void run(const Timebase& timebase, const std::atomic<bool>& stop);
 
  private:
+  /// What one call took from a queue.
+  struct Haul {
+    Nanos asked = 0;
+    std::span<const Received> burst;
+    bool has_more = false;
+  };
+  /// One of node::Readers, which says who has it.
+  struct alignas(64) Reader {
+    std::unique_ptr<PortReader> port;
+    Haul haul = {};
+    std::vector<std::optional<node::Envelope>> opened = {};  ///< for each of the burst
+    Nanos spent = 0;
+  };
   /// Whichever core has its round has all of it.
   struct alignas(64) Part {
     Part(const Environment& environment, Port& its_port, node::Counters& total,
          history::PartRecorder::Whole& whole);
 
     Port& port;
+    std::vector<Reader> readers;
     node::Sealer sealer;
     Unopened unopened;
     Outbox outbox;
@@ -47,15 +61,22 @@ class ServerRuntime {
     std::optional<HostedNode> node;
     std::vector<node::Job*> done;
     Nanos overhead = 0;
-    Nanos emptied = kLongAgo;  ///< when the queue was last found empty
+    Nanos emptied = kLongAgo;     ///< when the queue was last found empty
+    Nanos read_until = kLongAgo;  ///< all that came before has been handed in
+    bool has_backlog = false;
     Nanos folded = kLongAgo;
     std::atomic<bool> hurried = false;
   };
 
   void work(int core, const std::atomic<bool>& stop);
   void round(int core, int index, Nanos start);
-  /// Returns the time up to which all datagrams have been handed in, or nothing if there were none.
-  std::optional<Nanos> read(int index, Nanos start);
+  /// Hands in what the part's readers have, or else what its queue has. False if there was nothing.
+  bool read(int index, Nanos start);
+  bool read_queue(int index, Nanos start);
+  /// `reader` is the one that took it, if any did.
+  void hand_in(int index, const Haul& haul, const Reader* reader);
+  bool must_end_read(int index, Nanos start) const;
+  void read_beside(int core, const node::Scheduler::Work& work, Nanos start);
   /// Returns the time that it took.
   Nanos run_steps(int core, node::Scheduler::Work work, Nanos start);
   void sleep(int core, std::uint32_t rings_seen);
@@ -66,6 +87,7 @@ class ServerRuntime {
   std::atomic<bool> has_failed_ = false;
   Timebase timebase_;
   std::vector<std::unique_ptr<phy::Phy>> phys_;
+  std::deque<node::Sealer> sealers_;  ///< by core, for its reads
   alignas(64) history::PartRecorder::Whole history_;
   alignas(64) std::deque<Part> parts_;
   std::optional<node::Scheduler> scheduler_;

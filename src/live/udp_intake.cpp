@@ -6,14 +6,16 @@ namespace {
 constexpr std::size_t kLeastShareLent = 32;
 }  // namespace
 
-UdpIntake::UdpIntake(const Socket& socket, Arena& arena, std::size_t buffer_bytes, bool prefault)
+UdpIntake::UdpIntake(const Socket& socket, Arena& arena, std::size_t buffer_bytes, bool prefault, int batch)
     : arena_(&arena),
       buffer_bytes_(buffer_bytes),
-      overflow_(Receiver::kBatch * Receiver::kBufferBytes, prefault),
+      batch_(batch),
+      overflow_(batch * Receiver::kBufferBytes, prefault),
       receiver_(socket) {
   socket.accept_trains();
-  for (int i = 0; i < Receiver::kBatch; ++i) {
+  for (int i = 0; i < batch; ++i) {
     set_buffer(i, arena.buffer(buffer_bytes_));
+    spares_[i] = arena.buffer(buffer_bytes_);
     receiver_.set_overflow(i, overflow(i).subspan(buffer_bytes_));
   }
 }
@@ -27,11 +29,17 @@ MutableBytes UdpIntake::overflow(int index) const {
   return overflow_.bytes().subspan(index * Receiver::kBufferBytes, Receiver::kBufferBytes);
 }
 
-void UdpIntake::receive(Burst& burst) {
+void UdpIntake::restock() {
   for (int i = 0; i < packets_; ++i) {
     if (buffers_[i].is_shared()) set_buffer(i, std::move(spares_[i]));
+    if (!spares_[i]) spares_[i] = arena_->buffer(buffer_bytes_);
   }
-  packets_ = receiver_.receive();
+  packets_ = 0;
+}
+
+void UdpIntake::receive(Burst& burst) {
+  packets_ = receiver_.receive(batch_);
+  has_more_ = packets_ == batch_;
   for (int i = 0; i < packets_; ++i) unpack(i, burst);
 }
 
@@ -41,9 +49,8 @@ void UdpIntake::unpack(int index, Burst& burst) {
   if (receiver_.size(index) > packet.size()) {
     copy_bytes(packet, overflow(index).data());
     packet = overflow(index).first(receiver_.size(index));
-  } else if (packet.size() * kLeastShareLent >= buffer_bytes_) {
-    if (!spares_[index]) spares_[index] = arena_->buffer(buffer_bytes_);
-    if (spares_[index]) memory = &buffers_[index];
+  } else if (packet.size() * kLeastShareLent >= buffer_bytes_ && spares_[index]) {
+    memory = &buffers_[index];
   }
   const WallNanos arrived = receiver_.arrival(index);
   const std::size_t segment = receiver_.segment_bytes(index);

@@ -9,11 +9,14 @@ namespace ranpool::live {
 class UdpIntake {
  public:
   /// Each buffer holds `buffer_bytes`; a longer packet is not lent. `socket` and `arena` outlive it.
-  UdpIntake(const Socket& socket, Arena& arena, std::size_t buffer_bytes, bool prefault);
+  UdpIntake(const Socket& socket, Arena& arena, std::size_t buffer_bytes, bool prefault,
+            int batch = Receiver::kBatch);
 
-  /// `burst` no longer has what the last call added.
+  /// It leaves the arena alone, so any thread may call it.
   void receive(Burst& burst);
-  bool has_more() const { return packets_ == Receiver::kBatch; }
+  bool has_more() const { return has_more_; }
+  /// Between two calls of `receive`, once the burst no longer has what the first added.
+  void restock();
 
  private:
   void set_buffer(int index, Buffer buffer);
@@ -22,12 +25,14 @@ class UdpIntake {
 
   Arena* arena_;
   std::size_t buffer_bytes_;
+  int batch_;
   Mapping overflow_;
   std::array<Buffer, Receiver::kBatch> buffers_;
   /// Each takes the place of a buffer that a node has kept. Without one, the buffer is not lent.
   std::array<Buffer, Receiver::kBatch> spares_;
   Receiver receiver_;
   int packets_ = 0;
+  bool has_more_ = false;
 };
 
 }  // namespace ranpool::live

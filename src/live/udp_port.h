@@ -17,12 +17,17 @@ class UdpPort final : public Port {
 
   std::span<const Received> receive() override;
   bool has_more() const override { return std::ranges::any_of(intakes_, &UdpIntake::has_more); }
+  std::unique_ptr<PortReader> make_reader() override;
   void send(const node::Envelope& envelope, Bytes datagram) override;
   void flush() override { sender_.flush(); }
   void wait(WallNanos limit) override { socket_->wait(limit, groups_); }
   void discard() override;
 
  private:
+  class Reader;
+
+  std::deque<UdpIntake> make_intakes(bool prefault, int batch);
+
   const Socket* socket_;
   const Socket* groups_;
   const Routes* routes_;

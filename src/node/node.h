@@ -50,6 +50,8 @@ class Host {
   virtual void hurry() {}
   /// Core time spent so far on this part's packets, checks and turns. In air time, by a monotonic clock.
   virtual Nanos overhead_time() const = 0;
+  /// The same for the time that other cores have spent on reading this part's queue.
+  virtual Nanos readers_time() const { return 0; }
   /// How far the clock has moved past `now`. 0 in a runtime that dates recorded events itself.
   virtual Nanos time_in_turn() const { return 0; }
   /// For how long before `now` datagrams may have come that this turn was not handed.

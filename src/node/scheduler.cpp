@@ -68,15 +68,31 @@ std::optional<Scheduler::Work> Scheduler::next(int core, Nanos now, Nanos clock)
   // The longest overdue first, so that one flooded shard cannot starve the core's others.
   const auto home = std::ranges::min_element(self.homes, {}, [&](int shard) { return due(shard, true); });
   if (home != self.homes.end() && claim(*home, true, now)) return Work{self.adopted = *home, {}};
+  for (const int shard : self.homes) {
+    if (auto work = take_read(shard, now)) return work;
+  }
   for (const int looks : {few, shards}) {
     for (int look = 1; look <= looks; ++look) {
       const int shard = (self.looked + look) % shards;
       if (claim(shard, false, now)) return Work{self.adopted = shard, {}};
+      if (auto work = take_read(shard, now)) return work;
     }
     if (auto work = take_step(core, looks, clock)) return work;
     if (few == shards) break;
   }
   return std::nullopt;
+}
+
+std::optional<Scheduler::Work> Scheduler::take_read(int shard, Nanos now) {
+  const std::optional<int> reader = parts_[shard].readers.claim(now);
+  return reader ? std::optional(Work{shard, {}, reader}) : std::nullopt;
+}
+
+void Scheduler::end_read(int core, const Work& work, Nanos now, Nanos spent) {
+  Part& part = parts_[work.part];
+  cores_[core].rests_until = now + std::min(spent, kLongestRest);
+  part.readers.finish(work.reader.value());
+  lower_due(part, part.started.load(kRelaxed) + kShortestInterval);
 }
 
 std::optional<Scheduler::Work> Scheduler::take_step(int core, int looks, Nanos clock) {
@@ -129,7 +145,8 @@ void Scheduler::publish(Part& part) const {
 
 bool Scheduler::has_offers() const {
   return std::ranges::any_of(parts_, [](const Part& part) {
-    return std::ranges::any_of(part.offered, [](const Published& lane) { return lane.get() != kNever; });
+    return part.readers.due() != kNever ||
+           std::ranges::any_of(part.offered, [](const Published& lane) { return lane.get() != kNever; });
   });
 }
 
@@ -151,6 +168,7 @@ void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_ba
   ended.has_long_rounds.store(ended.length > kLongRound, kRelaxed);
   const Nanos soonest = started + (is_shard(part) ? interval : kHeartbeatPatience);
   ended.due = has_backlog ? now : std::clamp(wake, soonest, kNever - kSlotTime);
+  if (ended.readers.oldest()) lower_due(ended, started + kShortestInterval);
   if (ended.hurried) lower_due(ended, kLongAgo);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/spin_lock.h"
+#include "node/readers.h"
 #include "node/task_queue.h"
 
 namespace ranpool::node {
@@ -15,7 +16,8 @@ namespace ranpool::node {
 /// A server's *parts* are its shards and, last, its heartbeats. In a *round* one core reads a part's queue,
 /// gives it a turn and sends what it wrote. Each part has a home core, whose cache holds its state, and any
 /// other core takes a round that is overdue. Between rounds a core runs its own shards' jobs, and steals
-/// another's large ones when it has none or theirs are more urgent.
+/// another's large ones when it has none or theirs are more urgent. Before either, it *reads* for a shard
+/// that has more datagrams than its rounds should take: see Readers.
 ///
 /// `now` is monotonic, and `clock` is the node's own time, which jobs are dated by.
 class Scheduler {
@@ -37,10 +39,11 @@ class Scheduler {
     /// All parts are at home on core 0. That is for threads that sleep, where each hand-over is a wake-up.
     bool one_home = false;
   };
-  /// A round of the part, or a step of one of its jobs.
+  /// A round of the part, a step of one of its jobs, or a read of its queue.
   struct Work {
     int part = 0;
     std::optional<Step> step;
+    std::optional<int> reader = {};
   };
 
   explicit Scheduler(const Shape& shape);
@@ -49,12 +52,13 @@ class Scheduler {
   bool is_shard(int part) const { return part < shape_.shards; }
   int home_of(int part) const { return parts_[part].home; }
 
-  /// The core then owes `end_round` or `end_step`.
+  /// The core then owes `end_round`, `end_step` or `end_read`.
   std::optional<Work> next(int core, Nanos now, Nanos clock);
   /// `wake` is when the part wants its next turn if nothing arrives.
   void end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog = false);
   /// Returns the job's `finish` if this was its last task. The same core runs that next.
   std::optional<Work> end_step(const Work& work, Nanos spent, Nanos clock);
+  void end_read(int core, const Work& work, Nanos now, Nanos spent);
 
   /// The shard may have datagrams or finished jobs, and gets a round at its next poll.
   void poll(int part, Nanos now);
@@ -63,6 +67,8 @@ class Scheduler {
   bool is_hurried(int part) const { return parts_[part].hurried.load(std::memory_order_relaxed); }
   /// From when its home core, or another, would start a round. kNever during one.
   Nanos due(int part, bool at_home) const;
+  /// A part whose rounds never call Readers::note_round gets no reads.
+  Readers& readers(int part) { return parts_[part].readers; }
 
   // For the core that has the part's round.
   /// Takes the jobs away.
@@ -70,7 +76,7 @@ class Scheduler {
   /// Appends the jobs that are done.
   void collect(int part, std::vector<Job*>& jobs);
   bool has_done(int part) const { return parts_[part].has_done.load(std::memory_order_relaxed); }
-  /// Whether a core with nothing to do would find a job to steal.
+  /// Whether a core with nothing to do would find a job to steal, or a queue to read.
   bool has_offers() const;
 
  private:
@@ -96,6 +102,7 @@ class Scheduler {
     alignas(64) SpinLock lock;
     std::atomic<bool> has_done = false;
     TaskQueue queue;
+    Readers readers;
   };
   struct alignas(64) Core {
     std::vector<int> homes;
@@ -106,6 +113,7 @@ class Scheduler {
   };
 
   bool claim(int part, bool at_home, Nanos now);
+  std::optional<Work> take_read(int shard, Nanos now);
   std::optional<Work> take_step(int core, int looks, Nanos clock);
   static void lower_due(Part& part, Nanos due);
   TaskQueue::Sizes for_thieves(const Part& part) const;

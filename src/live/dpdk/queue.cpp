@@ -3,6 +3,7 @@
 #include <rte_ethdev.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "live/system.h"
 
@@ -40,32 +41,78 @@ DpdkQueue::DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, n
   received_.reserve(kBurst);
 }
 
-void DpdkQueue::take(rte_mbuf* frame, WallNanos now) {
-  const Buffer& memory =
-      received_.emplace_back(Buffer::over(frame->buf_addr, frame->buf_len, free_frame, &frames_held_));
-  const Bytes bytes(rte_pktmbuf_mtod(frame, const std::uint8_t*), frame->data_len);
-  burst_.add(bytes.subspan(kEthernetHeaderBytes), now, ++frames_held_ <= kMaxLent ? &memory : nullptr);
+bool DpdkQueue::take(std::vector<Buffer>& frames, Burst& burst, bool lends) {
+  introduce_thread();
+  std::array<rte_mbuf*, kBurst> taken;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  unsigned count = 0;
+  bool has_more = false;
+  if (const std::unique_lock lock(receiving_, std::try_to_lock); !lock) {
+    has_more = true;
+  } else if (device_.intake) {
+    count = device_.intake->receive(queue_, taken, has_more);
+  } else {
+    count = rte_eth_rx_burst(device_.id, queue_, taken.data(), kBurst);
+    has_more = count == kBurst;
+  }
+  if (count == 0) return has_more;
+
+  const WallNanos now = wall_now();
+  for (rte_mbuf* frame : std::span(taken).first(count)) {
+    if (!is_ecpri(*frame)) {
+      rte_pktmbuf_free(frame);
+      continue;
+    }
+    const Buffer& memory =
+        frames.emplace_back(Buffer::over(frame->buf_addr, frame->buf_len, free_frame, &frames_held_));
+    const Bytes bytes(rte_pktmbuf_mtod(frame, const std::uint8_t*), frame->data_len);
+    burst.add(bytes.subspan(kEthernetHeaderBytes), now, lends ? &memory : nullptr);
+  }
+  return has_more;
+}
+
+// Frames are counted only here, so that readers never write the count.
+void DpdkQueue::let_go(std::vector<Buffer>& frames) {
+  if (frames.empty()) return;
+  introduce_thread();
+  frames_held_ += static_cast<int>(frames.size());
+  frames.clear();
 }
 
 std::span<const Received> DpdkQueue::receive() {
-  introduce_thread();
   burst_.clear();
-  received_.clear();
-  std::array<rte_mbuf*, kBurst> frames;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  unsigned count = 0;
-  if (device_.intake) {
-    count = device_.intake->receive(queue_, frames, has_more_);
-  } else {
-    count = rte_eth_rx_burst(device_.id, queue_, frames.data(), kBurst);
-    has_more_ = count == kBurst;
-  }
-  if (count == 0) return {};
-
-  const WallNanos now = wall_now();
-  for (rte_mbuf* frame : std::span(frames).first(count))
-    is_ecpri(*frame) ? take(frame, now) : rte_pktmbuf_free(frame);
+  let_go(received_);
+  has_more_ = take(received_, burst_, can_lend());
   return burst_.datagrams();
 }
+
+class DpdkQueue::Reader final : public PortReader {
+ public:
+  explicit Reader(DpdkQueue& queue) : queue_(&queue) { received_.reserve(kBurst); }
+  Reader(const Reader&) = delete;
+  Reader& operator=(const Reader&) = delete;
+  ~Reader() override { queue_->let_go(received_); }
+
+  std::span<const Received> receive() override {
+    has_more_ = queue_->take(received_, burst_, lends_);
+    return burst_.datagrams();
+  }
+  bool has_more() const override { return has_more_; }
+  std::span<const Received> join(const Received& piece) override { return queue_->burst_.join(piece); }
+  void restock() override {
+    burst_.clear();
+    queue_->let_go(received_);
+    lends_ = queue_->can_lend();
+  }
+
+ private:
+  DpdkQueue* queue_;
+  std::vector<Buffer> received_;
+  Burst burst_;
+  bool lends_ = true;
+  bool has_more_ = false;
+};
+
+std::unique_ptr<PortReader> DpdkQueue::make_reader() { return std::make_unique<Reader>(*this); }
 
 void DpdkQueue::add_frame(Bytes headers, Bytes rest) {
   introduce_thread();

@@ -2,6 +2,7 @@
 
 #include <rte_mbuf.h>
 
+#include "base/spin_lock.h"
 #include "live/burst.h"
 #include "live/dpdk/intake.h"
 
@@ -28,19 +29,27 @@ class DpdkQueue final : public EthernetPort {
   std::span<const Received> receive() override;
   bool has_more() const override { return has_more_; }
   bool dates_arrivals() const override { return false; }
+  std::unique_ptr<PortReader> make_reader() override;
   void flush() override;
   void wait(WallNanos limit) override;
   void discard() override;
 
  private:
+  class Reader;
+
   void add_frame(Bytes headers, Bytes rest) override;
-  void take(rte_mbuf* frame, WallNanos now);
+  /// Adds a burst to both, and returns whether more may wait. Any thread may call it.
+  bool take(std::vector<Buffer>& frames, Burst& burst, bool lends);
+  /// Frees those that the node has not kept.
+  void let_go(std::vector<Buffer>& frames);
+  bool can_lend() const { return frames_held_ + kBurst <= kMaxLent; }
 
   DpdkDevice device_;
   std::uint16_t queue_;
   WallNanos nap_;
   node::Counters* counters_;
-  int frames_held_ = 0;  ///< by `received_` and by the node
+  int frames_held_ = 0;  ///< by the node
+  SpinLock receiving_;
   std::vector<Buffer> received_;
   Burst burst_;
   bool has_more_ = false;

@@ -31,6 +31,8 @@ inline constexpr TransportCost kDpdkCost{50, {130, 0.05}, {140, 0.06}, 0};
 
 /// Taking a step from the queue, fetching its job from another core's cache, and completing it.
 inline constexpr Nanos kStepCost = 500;
+/// A reader takes this many packets at once. It and the round that hands them in each pay for a step.
+inline constexpr std::size_t kReadPackets = 32;
 /// The LDPC cost table is for warm caches and a core to itself. In a running server the work takes this much
 /// longer.
 inline constexpr double kLdpcSlowdown = 1.08;

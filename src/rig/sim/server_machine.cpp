@@ -101,8 +101,10 @@ void ServerMachine::set_alarm() {
   }
   if (idle_.empty()) return;
   Nanos due = kNever;
-  for (int part = 0; part < scheduler_->parts(); ++part)
-    due = std::min(due, scheduler_->due(part, cores_[scheduler_->home_of(part)].activity == Activity::kIdle));
+  for (int part = 0; part < scheduler_->parts(); ++part) {
+    const bool at_home = cores_[scheduler_->home_of(part)].activity == Activity::kIdle;
+    due = std::min({due, scheduler_->due(part, at_home), scheduler_->readers(part).due()});
+  }
   if (due >= round_alarm_ || due > kNever / 4) return;
   round_alarm_ = std::max(due, now());
   expect(round_alarm_, kRoundAlarm);
@@ -118,26 +120,72 @@ bool ServerMachine::find_work(Core& core) {
   const std::optional<Scheduler::Work> work = scheduler_->next(index_of(core), now(), clock());
   if (!work) return false;
   core.work = *work;
-  work->step ? run(core) : begin_round(core);
+  if (work->reader) {
+    begin_read(core);
+  } else {
+    work->step ? run(core) : begin_round(core);
+  }
   return true;
+}
+
+std::size_t ServerMachine::pieces_of(const Packet& packet) const {
+  return (packet.size() - 1) / world().scenario.settings.mtu + 1;
+}
+
+Nanos ServerMachine::slowed(Nanos cost) const {
+  return std::llround(static_cast<double>(cost) * world().scenario.simulation.slowdown);
+}
+
+void ServerMachine::begin_read(Core& core) {
+  Part& part = parts_[core.work.part];
+  Reader& reader = part.readers.at(core.work.reader.value());
+  Nanos cost = kStepCost + transport_.poll;
+  for (std::size_t packets = 0; !part.socket.empty() && packets < kReadPackets;) {
+    const Packet& packet = *reader.burst.emplace_back(part.socket.pop()).packet;
+    packets += pieces_of(packet);
+    if (pieces_of(packet) == 1) cost += transport_.receive.of(packet.size());
+  }
+  reader.has_more = !part.socket.empty();
+  reader.spent = slowed(cost);
+  occupy(core, Activity::kReading, cost);
 }
 
 void ServerMachine::begin_round(Core& core) {
   Part& part = parts_[core.work.part];
-  Nanos cost = transport_.poll;
-  for (Nanos to_handle = 0; !part.socket.empty() && cost + to_handle < Scheduler::kLongestRead;) {
-    const Packet& packet = *part.batch.emplace_back(part.socket.pop()).packet;
-    cost += transport_.receive.of(packet.size());
+  node::Readers& readers = scheduler_->readers(part.index);
+  const bool reads_queue = !readers.oldest();
+  Nanos cost = reads_queue ? transport_.poll : 0;
+  Nanos to_handle = 0;
+  Nanos beside = 0;
+  bool has_more = false;
+  const auto has_time = [&] { return cost + to_handle < Scheduler::kLongestRead; };
+  const auto add = [&](Arrival arrival) {
+    const Packet& packet = *part.batch.emplace_back(std::move(arrival)).packet;
+    if (reads_queue || pieces_of(packet) > 1) cost += transport_.receive.of(packet.size());
     to_handle += cost_in_turn(packet).of(packet.size());
+  };
+  while (reads_queue && !part.socket.empty() && has_time()) add(part.socket.pop());
+  for (auto oldest = readers.oldest(); oldest && has_time(); oldest = readers.oldest()) {
+    Reader& reader = part.readers.at(*oldest);
+    for (Arrival& arrival : reader.burst) add(std::move(arrival));
+    reader.burst.clear();
+    cost += kStepCost;
+    beside += reader.spent;
+    has_more = reader.has_more;
+    readers.release(*oldest);
   }
   part.started = now();
-  part.has_backlog = !part.socket.empty();
+  part.on_readers += beside;
+  part.on_batch = slowed(cost + to_handle) + beside;
+  part.has_backlog = reads_queue ? !part.socket.empty() : has_more || readers.oldest();
   occupy(core, Activity::kReceiving, cost);
 }
 
 void ServerMachine::take_turn(Core& core) {
   Part& part = parts_[core.work.part];
   node::Node& driven = node().part(part.index);
+  if (cores_.size() > 1 && scheduler_->is_shard(part.index))
+    scheduler_->readers(part.index).note_round(part.started, part.on_batch);
   turn_cost_ = kTurnCost;
   begin_turn();
   const Nanos time = clock();
@@ -163,7 +211,7 @@ void ServerMachine::take_turn(Core& core) {
 
 void ServerMachine::spend_in_turn(Nanos cost) {
   turn_cost_ += cost;
-  date_events(std::llround(static_cast<double>(turn_cost_) * world().scenario.simulation.slowdown));
+  date_events(slowed(turn_cost_));
 }
 
 void ServerMachine::Part::send(Bytes datagram) {
@@ -184,7 +232,12 @@ void ServerMachine::Part::submit(node::Job& job) {
 }
 
 Nanos ServerMachine::Part::unread_time() const {
-  return socket.empty() ? 0 : machine.now() - socket.oldest();
+  Nanos oldest = socket.empty() ? machine.now() : socket.oldest();
+  for (int reader = 0; reader < node::Readers::kCount; ++reader) {
+    if (!readers[reader].burst.empty() && machine.scheduler_->readers(index).has_finished(reader))
+      oldest = std::min(oldest, readers[reader].burst.front().at);
+  }
+  return machine.now() - oldest;
 }
 
 bool ServerMachine::send_next(Core& core) {
@@ -217,13 +270,15 @@ void ServerMachine::run(Core& core) {
 }
 
 void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
-  cost = std::llround(static_cast<double>(cost) * world().scenario.simulation.slowdown);
+  cost = slowed(cost);
   core.activity = activity;
   core.ends = core.stalls.end_of(core.stalls.next_running(now()), cost);
   counters().add(Counter::busy_ns, cost);
-  if (activity != Activity::kStep) {
+  if (activity != Activity::kStep) counters().add(Counter::overhead_ns, cost);
+  if (activity == Activity::kReading) {
+    counters().add(Counter::readers_ns, cost);
+  } else if (activity != Activity::kStep) {
     parts_[core.work.part].overhead += cost;
-    counters().add(Counter::overhead_ns, cost);
   }
   if (activity == Activity::kTurn) counters().add(Counter::turn_ns, cost);
   expect(core.ends, index_of(core));
@@ -265,6 +320,9 @@ bool ServerMachine::conclude(Core& core) {
       run(core);
       return true;
     }
+    case Activity::kReading:
+      scheduler_->end_read(index_of(core), core.work, now(), part.readers.at(core.work.reader.value()).spent);
+      break;
     case Activity::kIdle:
     case Activity::kStalled:
       break;

@@ -22,7 +22,7 @@ class ServerMachine final : public Machine {
   void resume() override;
 
  private:
-  enum class Activity : std::uint8_t { kIdle, kStalled, kReceiving, kTurn, kSending, kStep };
+  enum class Activity : std::uint8_t { kIdle, kStalled, kReceiving, kTurn, kSending, kStep, kReading };
 
   struct Core {
     Activity activity = Activity::kIdle;
@@ -30,6 +30,13 @@ class ServerMachine final : public Machine {
     Nanos ends = 0;
     node::Scheduler::Work work;
     Stalls stalls;
+  };
+
+  /// One of node::Readers.
+  struct Reader {
+    std::vector<Arrival> burst;
+    bool has_more = false;
+    Nanos spent = 0;
   };
 
   /// One shard, or the heartbeats.
@@ -45,6 +52,7 @@ class ServerMachine final : public Machine {
     void submit(node::Job& job) override;
     void hurry() override { machine.scheduler_->hurry(index); }
     Nanos overhead_time() const override { return overhead; }
+    Nanos readers_time() const override { return on_readers; }
     Nanos unread_time() const override;
     void step_clock(Nanos by) override { whole.step_clock(by); }
     Nanos steady_lead() const override { return whole.steady_lead(); }
@@ -66,10 +74,13 @@ class ServerMachine final : public Machine {
     Socket socket;
     Nanos timer = kLongAgo;  ///< by the node's clock
     Nanos overhead = 0;
+    std::array<Reader, node::Readers::kCount> readers;
+    Nanos on_readers = 0;
     int jobs = 0;
 
     // Of the round in progress.
     Nanos started = 0;
+    Nanos on_batch = 0;  ///< as in Readers::note_round
     bool has_backlog = false;
     std::vector<Arrival> batch;
     std::vector<node::Job*> submitted;
@@ -86,6 +97,10 @@ class ServerMachine final : public Machine {
   Nanos overhead_time() const override { return parts_.front().overhead; }
 
   bool find_work(Core& core);
+  void begin_read(Core& core);
+  /// A reader cannot verify what comes in pieces, so the round is charged all of its cost.
+  std::size_t pieces_of(const Packet& packet) const;
+  Nanos slowed(Nanos cost) const;
   void begin_round(Core& core);
   void take_turn(Core& core);
   bool send_next(Core& core);

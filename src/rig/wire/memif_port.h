@@ -18,6 +18,7 @@ class MemifPort final : public live::Port {
   std::span<const live::Received> receive() override;
   bool has_more() const override { return port_->has_more(); }
   bool dates_arrivals() const override { return port_->dates_arrivals(); }
+  std::unique_ptr<live::PortReader> make_reader() override { return port_->make_reader(); }
   void send(const node::Envelope& envelope, Bytes datagram) override;
   void flush() override;
   void wait(live::WallNanos limit) override { port_->wait(limit); }
