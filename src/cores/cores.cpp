@@ -27,11 +27,6 @@ constexpr double kCrumb = micros(30);
 
 Nanos part(Nanos time, double share) { return static_cast<Nanos>(share * real(time)); }
 
-// The partner's shard has the same packets.
-Ledger::Block packets_of(const Cost& cost, const Claim& claim) {
-  return {.work = cost.packets, .tokens = claim.tokens, .partner = {claim.partner.server}};
-}
-
 }  // namespace
 
 Cores::Cores(Host host, Books& books)
@@ -39,7 +34,8 @@ Cores::Cores(Host host, Books& books)
       meter_(books, host_.cores, host_.usual_scale),
       packet_accounts_(books.lanes.front().pages.size(),
                        static_cast<int>(books.lanes.front().exchanges.size())),
-      packets_(packet_accounts_, host_.rhythm) {
+      packets_(packet_accounts_, host_.rhythm),
+      spared_(packet_accounts_.pages.size()) {
   for (Accounts& lane : books.lanes) {
     lanes_.emplace_back(lane, host_.rhythm);
     jobs_.emplace_back(lane.pages.size());
@@ -49,7 +45,7 @@ Cores::Cores(Host host, Books& books)
 void Cores::tick(Nanos now, Slot present, const Measurements& measured, Nanos lag) {
   Nanos arrived = 0;
   for (const Ledger& lane : lanes_) arrived += lane.arrived(present);
-  meter_.tick(now, measured, packets_.arrived(present), arrived);
+  meter_.tick(now, measured, packets_.arrived(present), spared_[present].get(present), arrived);
   if (takeover_slots_ > 0 && --takeover_slots_ == 0) on_takeover(lost_, false);
 
   const Nanos whole = part(std::max(host_.window - lag, host_.window / 2), kWindowUse);
@@ -87,7 +83,8 @@ void Cores::on_queued(int lane, Slot slot, Nanos work) {
 void Cores::expect(Slot slot, const Cost& more, const Claim& claim) {
   lanes_[claim.lane].expect(slot, {.work = more.packets, .packets = more.packets, .partner = claim.partner},
                             more.jobs);
-  packets_.expect(slot, {more.packets}, 0);
+  packets_.expect(slot, {more.packets - spared(more)}, 0);
+  spared_[slot].add(slot, spared(more));
 }
 
 void Cores::on_received(Slot slot, Nanos work) {
@@ -98,6 +95,7 @@ void Cores::on_received(Slot slot, Nanos work) {
 void Cores::look_at(Slot slot) {
   for (Ledger& lane : lanes_) lane.look_at(slot);
   packets_.look_at(slot);
+  slot_ = slot;
 }
 
 // However many cores there are, its serial part runs on one.
@@ -109,6 +107,11 @@ Ledger::Block Cores::work_of(const Cost& cost, const Claim& claim) const {
           .tokens = claim.tokens,
           .partner = claim.partner,
           .tail = tail};
+}
+
+// The partner's shard has the same packets.
+Ledger::Block Cores::packets_of(const Cost& cost, const Claim& claim) const {
+  return {.work = cost.packets - spared(cost), .tokens = claim.tokens, .partner = {claim.partner.server}};
 }
 
 bool Cores::fits_packets(const Cost& cost, const Claim& claim) const {
@@ -136,6 +139,7 @@ bool Cores::grant_uplink(const Cost& cost, const Claim& claim) {
     return false;
   }
   packets_.add(packets_of(cost, claim));
+  spared_[slot_].add(slot_, spared(cost));
   return true;
 }
 

@@ -12,6 +12,7 @@ struct Host {
   Nanos window = 0;        ///< from a slot's last sample to its last useful result
   Nanos silence = 0;       ///< after which a partner takes over
   Rhythm rhythm = {1};
+  int readers = 1;  ///< how many cores may read one shard's queue at once
 };
 
 /// An uplink block or a carrier's downlink slot, or several, in the cost tables' nanoseconds.
@@ -20,6 +21,7 @@ struct Cost {
   Nanos packets = 0;  ///< which are for the shard's poll loop
   Nanos serial = 0;   ///< the part of `jobs` that cannot be spread over cores
   Nanos largest = 0;  ///< if there are several: the work of the largest
+  Nanos reading = 0;  ///< the part of `packets` that Host::readers share
 
   Nanos all() const { return jobs + packets; }
 };
@@ -34,7 +36,8 @@ struct Claim {
 };
 
 /// A host's cores as one shard sees them. All work goes in the ledger of its lane, of which a pooled host has
-/// one. Packets also go in the shard's own, since its poll loop runs on one core at a time.
+/// one. Packets also go in the shard's own, since its poll loop runs on one core at a time. That leaves out
+/// the reading that other cores would do.
 class Cores {
  public:
   /// `books` outlives it.
@@ -76,6 +79,9 @@ class Cores {
   };
 
   Ledger::Block work_of(const Cost& cost, const Claim& claim) const;
+  /// What other cores take off a busy shard.
+  Nanos spared(const Cost& cost) const { return cost.reading - cost.reading / host_.readers; }
+  Ledger::Block packets_of(const Cost& cost, const Claim& claim) const;
   bool has_starved(const Cost& cost, const Claim& claim) const;
 
   const Host host_;
@@ -84,6 +90,8 @@ class Cores {
   std::deque<SlotRing<Jobs>> jobs_;  ///< by lane
   Accounts packet_accounts_;
   Ledger packets_;
+  SlotRing<SlotCounter> spared_;
+  Slot slot_ = 0;           ///< of `look_at`
   int lost_ = -1;           ///< the partner that is being taken over
   int takeover_slots_ = 0;  ///< that are left of that
 };

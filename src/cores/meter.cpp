@@ -29,10 +29,10 @@ constexpr double kCautionSlots = 256;
 
 void Meter::Unbooked::measure(double elapsed, Nanos spent_so_far, double booked_cores) {
   const double more = real(spent_so_far - std::exchange(spent, spent_so_far));
-  cores += (std::clamp(more / elapsed, 0.0, 1.0) - std::min(booked_cores, 2.0) - cores) / kLoadSlots;
+  cores += (std::clamp(more / elapsed, 0.0, most) - std::min(booked_cores, 2 * most) - cores) / kLoadSlots;
 }
 
-void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos all) {
+void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos reading, Nanos all) {
   const auto news = [](std::atomic<Nanos>& sum, double own, Nanos& seen) {
     const Nanos total = sum.fetch_add(static_cast<Nanos>(own), kRelaxed) + static_cast<Nanos>(own);
     return real(total - std::exchange(seen, total));
@@ -50,8 +50,10 @@ void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos a
   const double wanted = std::min(real(behind_) / kSlotTime, 1.0) / 2;
   const double elapsed = real(std::max(now - std::exchange(ticked_, now), kSlotTime / 2));
   shard_.measure(elapsed, measured.overhead, scale() * real(packets) / kSlotTime - wanted);
+  // A shard that is not flooded reads for itself. That is then unbooked on its core, but not on the host.
+  readers_.measure(elapsed, measured.readers, scale() * real(reading) / kSlotTime);
   heartbeats_.measure(elapsed, books_.heartbeats.load(kRelaxed), 0);
-  unbooked_.set(static_cast<Nanos>(shard_.cores * kSlotTime));
+  unbooked_.set(static_cast<Nanos>((shard_.cores + readers_.cores) * kSlotTime));
 
   const auto rate_of = [&](double cores, double unbooked) {
     return std::max(cores - unbooked, cores * kLeastUse) / scale() * (1 - caution_);

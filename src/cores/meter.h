@@ -11,6 +11,7 @@ struct Measurements {
   Nanos overhead = 0;            ///< all of its core time so far that was not jobs, by a monotonic clock
   Nanos shortest_wait = kNever;  ///< of a plan, in its queue
   double latest_result = 0;      ///< of a block that it granted, as a share of the window
+  Nanos readers = 0;             ///< as `overhead`: what other cores have spent on reading its queue
 };
 
 /// Learns how much of the cost tables' work the host's cores, and one shard's core, do in a nanosecond.
@@ -19,8 +20,8 @@ class Meter {
   Meter(Books& books, int cores, double usual_scale)
       : books_(books), cores_(cores), scale_(usual_scale), unbooked_(books.unbooked) {}
 
-  /// Once a slot, with the shard's packets that were booked for the last, and the work of all the cores.
-  void tick(Nanos now, const Measurements& measured, Nanos packets, Nanos all);
+  /// Once a slot, with what was booked for the last: for the shard's core, for its readers, and in all.
+  void tick(Nanos now, const Measurements& measured, Nanos packets, Nanos reading, Nanos all);
 
   double scale() const { return scale_.value(); }
   double host_rate() const { return host_rate_; }
@@ -34,6 +35,7 @@ class Meter {
   /// where packets are cheaper than the table says.
   struct Unbooked {
     double cores = 0;
+    double most = 1;  ///< that it can take at once
     Nanos spent = 0;
     void measure(double elapsed, Nanos spent_so_far, double booked_cores);
   };
@@ -47,6 +49,7 @@ class Meter {
   double caution_ =
       0;  ///< the share of the rates that is held back, since results have lately come close to late
   Unbooked shard_{0.15};  ///< the first slots are granted before it is measured
+  Unbooked readers_{.most = static_cast<double>(cores_)};
   Unbooked heartbeats_;
   Addend unbooked_;
   Nanos ticked_ = kLongAgo;

@@ -31,6 +31,7 @@ Nanos ShardAdmission::deal() {
 
 void ShardAdmission::tick() {
   measured_.overhead = context_.host.overhead_time();
+  measured_.readers = context_.host.readers_time();
   if (policy_->tick(context_.now, std::exchange(measured_, {})) && context_.shard == 0)
     context_.count(node::Counter::link_cuts);
   scale_ = policy_->scale();

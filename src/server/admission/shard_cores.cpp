@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "node/readers.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -30,10 +32,6 @@ cores::Rhythm rhythm_of(const protocol::Settings& settings) {
   return rhythm;
 }
 
-cores::Cost cost_of(const Request& request) {
-  return {request.work.jobs, request.work.packets, request.serial, request.largest};
-}
-
 std::optional<Cause> unless(bool is_granted) {
   return is_granted ? std::nullopt : std::optional(Cause::kCores);
 }
@@ -42,12 +40,14 @@ std::optional<Cause> unless(bool is_granted) {
 
 ShardCores::ShardCores(const AdmissionSetup& setup)
     : timing_(setup.settings),
+      mtu_(setup.settings.mtu),
       port_(setup.settings, setup.books),
       cores_({.cores = setup.settings.cores_per_server,
               .usual_scale = 1 / setup.settings.time_scale,
               .window = timing_.last_result - timing_.samples_due,
               .silence = setup.settings.silence,
-              .rhythm = rhythm_of(setup.settings)},
+              .rhythm = rhythm_of(setup.settings),
+              .readers = std::min(setup.settings.cores_per_server, node::Readers::kCount)},
              setup.books.cores),
       partners_(setup.settings.servers) {
   const protocol::Settings& settings = setup.settings;
@@ -78,6 +78,11 @@ void ShardCores::on_handed_in(Slot slot, std::int64_t bytes) {
 void ShardCores::look_at(Slot slot) {
   cores_.look_at(slot);
   port_.look_at(slot);
+}
+
+cores::Cost ShardCores::cost_of(const Request& request) const {
+  const Work& work = request.work;
+  return {work.jobs, work.packets, request.serial, request.largest, reading(mtu_, work.bytes)};
 }
 
 cores::Claim ShardCores::claim_of(const SiteSlot& place) const {
@@ -114,7 +119,7 @@ std::optional<Cause> ShardCores::try_downlink(const Request& request) {
 }
 
 void ShardCores::expect(const SiteSlot& place, Work more) {
-  cores_.expect(place.slot, {more.jobs, more.packets}, claim_of(place));
+  cores_.expect(place.slot, cost_of({.work = more}), claim_of(place));
   port_.expect(place.slot, more.bytes);
 }
 

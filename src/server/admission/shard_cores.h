@@ -36,10 +36,12 @@ class ShardCores {
   const HostPort& port() const { return port_; }
 
  private:
+  cores::Cost cost_of(const Request& request) const;
   cores::Claim claim_of(const SiteSlot& place) const;
   cores::Claim claim_of(const Request& request) const;
 
   const protocol::Timing timing_;
+  const int mtu_;
   HostPort port_;
   cores::Cores cores_;
   std::vector<cores::Partner> partners_;  ///< by server

@@ -6,6 +6,9 @@ namespace {
 constexpr Nanos kPerBlock = 900;
 constexpr Nanos kPerDatagram = 600;
 constexpr std::int64_t kBytesPerNano = 11;
+// Of those two, what it takes to hand verified samples to their block.
+constexpr Nanos kHandedDatagram = 340;
+constexpr std::int64_t kHandedBytesPerNano = 66;
 // A block is checked, held, copied and released, where its samples are only received.
 constexpr std::int64_t kPassesOverABlock = 4;
 
@@ -17,6 +20,11 @@ Nanos crossing(const protocol::Settings& settings, std::int64_t link_bytes) {
 
 Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes, std::int64_t block_bytes) {
   return kPerBlock + crossing(settings, link_bytes) + kPassesOverABlock * block_bytes / kBytesPerNano;
+}
+
+Nanos reading(int mtu, std::int64_t link_bytes) {
+  return link_bytes / kBytesPerNano - link_bytes / kHandedBytesPerNano +
+         link_bytes * (kPerDatagram - kHandedDatagram) / mtu;
 }
 
 Nanos downlink_packets(const protocol::Settings& settings, std::int64_t link_bytes) {

@@ -44,6 +44,8 @@ inline constexpr Nanos kPerJob = 500;
 
 /// What an uplink block costs each server of its pair: its samples, its copy, its ACK and its release.
 Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes, std::int64_t block_bytes);
+/// The part of that which is receiving and verifying samples, and so is for any core: see node::Readers.
+Nanos reading(int mtu, std::int64_t link_bytes);
 /// What sending a carrier's downlink slot costs.
 Nanos downlink_packets(const protocol::Settings& settings, std::int64_t link_bytes);
 /// What each server of a pair pays for a datagram of downlink, before it can refuse it.
