@@ -111,7 +111,9 @@ Ledger::Block Cores::work_of(const Cost& cost, const Claim& claim) const {
 
 // The partner's shard has the same packets.
 Ledger::Block Cores::packets_of(const Cost& cost, const Claim& claim) const {
-  return {.work = cost.packets - spared(cost), .tokens = claim.tokens, .partner = {claim.partner.server}};
+  return {.work = cost.packets - spared(cost),
+          .tokens = claim.tokens,
+          .partner = {claim.has_neighbours ? claim.partner.server : -1}};
 }
 
 bool Cores::fits_packets(const Cost& cost, const Claim& claim) const {

@@ -33,6 +33,8 @@ struct Claim {
   double tokens = 1;  ///< as in Ledger::Block
   /// If it goes on its site's guaranteed share: the slots for which it has been refused, up to 255.
   int owed_for = -1;
+  /// Whether the partner's shard has other sites, for which half of it is kept.
+  bool has_neighbours = true;
 };
 
 /// A host's cores as one shard sees them. All work goes in the ledger of its lane, of which a pooled host has

@@ -49,7 +49,8 @@ ShardCores::ShardCores(const AdmissionSetup& setup)
               .rhythm = rhythm_of(setup.settings),
               .readers = std::min(setup.settings.cores_per_server, node::Readers::kCount)},
              setup.books.cores),
-      partners_(setup.settings.servers) {
+      partners_(setup.settings.servers),
+      sites_on_(setup.settings.servers) {
   const protocol::Settings& settings = setup.settings;
   // Cores that are one site's own keep no time for a partner's.
   if (settings.policy == protocol::Policy::kDedicated) return;
@@ -60,6 +61,10 @@ ShardCores::ShardCores(const AdmissionSetup& setup)
   std::set<std::pair<int, int>> counted;
   for (int site = 0; site < settings.sites; ++site) {
     const auto [owner, standby] = setup.map.pair(site);
+    if (settings.shard_of_site(site) == setup.shard) {
+      ++sites_;
+      for (const NodeId server : {owner, standby}) sites_on_[server.index()].push_back(site);
+    }
     if (owner == setup.self || settings.apart(owner, setup.self)) continue;
     if (counted.emplace(owner.index(), standby.index()).second) ++partners_[standby.index()].owners;
   }
@@ -86,12 +91,18 @@ cores::Cost ShardCores::cost_of(const Request& request) const {
 }
 
 cores::Claim ShardCores::claim_of(const SiteSlot& place) const {
-  return {place.lane, place.partner ? partners_[place.partner.index()] : cores::Partner{}};
+  if (!place.partner) return {place.lane};
+  // A site that has moved to a spare cannot tell which others have.
+  const std::vector<int>& there = sites_on_[place.partner.index()];
+  const bool is_alone = sites_ == 1 || (there.size() == 1 && there.front() == place.site);
+  return {.lane = place.lane, .partner = partners_[place.partner.index()], .has_neighbours = !is_alone};
 }
 
 cores::Claim ShardCores::claim_of(const Request& request) const {
-  return {request.place.lane, request.is_recovery ? cores::Partner{} : claim_of(request.place).partner,
-          request.tokens, request.owed ? request.waited : -1};
+  cores::Claim claim = request.is_recovery ? cores::Claim{request.place.lane} : claim_of(request.place);
+  claim.tokens = request.tokens;
+  claim.owed_for = request.owed ? request.waited : -1;
+  return claim;
 }
 
 std::optional<Cause> ShardCores::refuses_packets(const Request& request) const {

@@ -44,7 +44,9 @@ class ShardCores {
   const int mtu_;
   HostPort port_;
   cores::Cores cores_;
-  std::vector<cores::Partner> partners_;  ///< by server
+  std::vector<cores::Partner> partners_;    ///< by server
+  std::vector<std::vector<int>> sites_on_;  ///< by server: this shard's sites there, while all servers live
+  int sites_ = 0;                           ///< of this shard, in the whole pool
 };
 
 }  // namespace ranpool::server
