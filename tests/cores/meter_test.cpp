@@ -12,7 +12,7 @@ TEST(Meter, HoldsBackSomeOfTheCoresForAWhileAfterResultsThatWereNearlyLate) {
   Meter meter(books, 4, 1);
   Slot slot = 0;
   const auto rate_after = [&](int slots, double latest_result) {
-    while (slots-- > 0) meter.tick(slot_start(++slot), {.latest_result = latest_result}, 0, 0);
+    while (slots-- > 0) meter.tick(slot_start(++slot), {.latest_result = latest_result}, 0, 0, 0);
     return meter.host_rate();
   };
   const double calm = rate_after(100, 0.7);

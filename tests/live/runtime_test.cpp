@@ -208,6 +208,49 @@ TEST_P(ServerRuntimeTest, RefusedSendsAreCountedWhicheverCoreSends) {
   EXPECT_EQ(of_process.get(Counter::unsent_datagrams), kCount);
 }
 
+// A slow node makes any traffic a flood. Some datagrams are damaged, and some come in pieces.
+TEST_P(ServerRuntimeTest, WhatOtherCoresReadIsVerifiedAndHandedInOnce) {
+  constexpr std::uint32_t kWave = 20;
+  const auto size_of = [](std::uint32_t number) { return number % kWave == kWave / 2 ? 70'000 : 4000; };
+  std::vector<std::uint32_t> numbers;
+  std::vector<std::pair<Slice, Buffer>> kept;
+  std::atomic<std::uint32_t> heard = 0;
+  std::atomic<int> read_beside = 0;
+  Nanos readers_time = 0;
+  bool has_heard = false;
+  script.on_datagram = [&](const node::Datagram& datagram, Nanos /*now*/) {
+    const Bytes messages = datagram.messages;
+    numbers.push_back(test::number_in(messages));
+    if (datagram.memory != nullptr)
+      kept.emplace_back(Slice{messages, *datagram.memory}, Buffer(messages.begin(), messages.end()));
+    sleep_for(micros(200));
+    has_heard = true;
+    ++heard;
+  };
+  script.on_time = [&](Nanos /*now*/) {
+    const Nanos before = std::exchange(readers_time, script.host->readers_time());
+    if (std::exchange(has_heard, false) && readers_time > before) ++read_beside;
+    return kNever;
+  };
+  std::uint32_t sent = 0;
+  {
+    const test::Running running(*runtime, timebase);
+    EXPECT_TRUE(eventually([&] {
+      for (; sent < heard + kWave; ++sent) {
+        send(kServer, sent, false, size_of(sent));
+        send(kServer, sent, true);
+      }
+      return read_beside >= 20;
+    }));
+    EXPECT_TRUE(eventually([&] { return heard >= sent; }));
+  }
+  std::ranges::sort(numbers);
+  ASSERT_EQ(numbers.size(), sent);
+  for (std::uint32_t number = 0; number < sent; ++number) ASSERT_EQ(numbers[number], number);
+  EXPECT_FALSE(kept.empty());
+  for (const auto& [slice, copy] : kept) ASSERT_TRUE(std::ranges::equal(slice.bytes, copy));
+}
+
 INSTANTIATE_TEST_SUITE_P(Modes, ServerRuntimeTest,
                          testing::Values(Mode{true, 1}, Mode{true, 3}, Mode{false, 1}, Mode{false, 3}));
 
