@@ -29,6 +29,8 @@ class PortReader {
   virtual bool has_more() const = 0;
 
   // For the thread that has the port.
+  /// Otherwise Received::memory of the burst is not to be kept.
+  virtual bool lends() const { return true; }
   /// The datagram that a piece of the burst completes, if any. It counts as a call of Port::receive.
   virtual std::span<const Received> join(const Received& piece) = 0;
   /// Ends the burst. It comes between any two calls of `receive`.

@@ -11,7 +11,6 @@
 #include "live/dpdk/filters.h"
 #include "live/dpdk/queue.h"
 #include "live/huge_pages.h"
-#include "node/readers.h"
 
 namespace ranpool::live {
 namespace {
@@ -29,9 +28,7 @@ std::size_t frame_room(const DpdkOptions& options) {
 // ours.
 unsigned frame_count(const DpdkOptions& options) {
   const unsigned in_rings = options.nodes.empty() ? 0 : 2 * kDescriptors + DpdkIntake::kRingFrames;
-  // A reader may lend one more burst after the limit is reached, and then hold another.
-  const int bursts = 3 + 2 * node::Readers::kCount;
-  return options.queues * (DpdkQueue::kMaxLent + bursts * DpdkQueue::kBurst + in_rings) +
+  return options.queues * (DpdkQueue::kMaxLent + 3 * DpdkQueue::kBurst + in_rings) +
          (options.threads + 1) * 2 * kThreadCache;
 }
 

@@ -87,28 +87,33 @@ std::span<const Received> DpdkQueue::receive() {
 
 class DpdkQueue::Reader final : public PortReader {
  public:
-  explicit Reader(DpdkQueue& queue) : queue_(&queue) { received_.reserve(kBurst); }
+  explicit Reader(DpdkQueue& queue) : queue_(&queue) {
+    received_.reserve(kBurst);
+    queue.frames_held_ += kBurst;
+  }
   Reader(const Reader&) = delete;
   Reader& operator=(const Reader&) = delete;
-  ~Reader() override { queue_->let_go(received_); }
+  ~Reader() override {
+    queue_->let_go(received_);
+    queue_->frames_held_ -= kBurst;
+  }
 
   std::span<const Received> receive() override {
-    has_more_ = queue_->take(received_, burst_, lends_);
+    has_more_ = queue_->take(received_, burst_, true);
     return burst_.datagrams();
   }
   bool has_more() const override { return has_more_; }
+  bool lends() const override { return queue_->can_lend(); }
   std::span<const Received> join(const Received& piece) override { return queue_->burst_.join(piece); }
   void restock() override {
     burst_.clear();
     queue_->let_go(received_);
-    lends_ = queue_->can_lend();
   }
 
  private:
   DpdkQueue* queue_;
   std::vector<Buffer> received_;
   Burst burst_;
-  bool lends_ = true;
   bool has_more_ = false;
 };
 

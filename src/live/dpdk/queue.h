@@ -21,7 +21,7 @@ struct DpdkDevice {
 class DpdkQueue final : public EthernetPort {
  public:
   static constexpr int kBurst = DpdkIntake::kBurst;
-  /// Frames that a node may keep at one time. Beyond that it copies what it needs.
+  /// Frames that a node and the readers may have at one time. Beyond that the node copies what it needs.
   static constexpr int kMaxLent = 1024;
 
   DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, node::Counters& counters);
@@ -48,7 +48,7 @@ class DpdkQueue final : public EthernetPort {
   std::uint16_t queue_;
   WallNanos nap_;
   node::Counters* counters_;
-  int frames_held_ = 0;  ///< by the node
+  int frames_held_ = 0;  ///< by the node, and a burst for each reader
   SpinLock receiving_;
   std::vector<Buffer> received_;
   Burst burst_;
