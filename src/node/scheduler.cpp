@@ -68,29 +68,23 @@ std::optional<Scheduler::Work> Scheduler::next(int core, Nanos now, Nanos clock)
   // The longest overdue first, so that one flooded shard cannot starve the core's others.
   const auto home = std::ranges::min_element(self.homes, {}, [&](int shard) { return due(shard, true); });
   if (home != self.homes.end() && claim(*home, true, now)) return Work{self.adopted = *home, {}};
-  for (const int shard : self.homes) {
-    if (auto work = take_read(shard, now)) return work;
-  }
   for (const int looks : {few, shards}) {
     for (int look = 1; look <= looks; ++look) {
       const int shard = (self.looked + look) % shards;
       if (claim(shard, false, now)) return Work{self.adopted = shard, {}};
-      if (auto work = take_read(shard, now)) return work;
     }
     if (auto work = take_step(core, looks, clock)) return work;
     if (few == shards) break;
   }
+  for (int look = 0; look < shards; ++look) {
+    const int shard = (core + look) % shards;
+    if (const std::optional<int> reader = parts_[shard].readers.claim(now)) return Work{shard, {}, reader};
+  }
   return std::nullopt;
 }
 
-std::optional<Scheduler::Work> Scheduler::take_read(int shard, Nanos now) {
-  const std::optional<int> reader = parts_[shard].readers.claim(now);
-  return reader ? std::optional(Work{shard, {}, reader}) : std::nullopt;
-}
-
-void Scheduler::end_read(int core, const Work& work, Nanos now, Nanos spent) {
+void Scheduler::end_read(const Work& work) {
   Part& part = parts_[work.part];
-  cores_[core].rests_until = now + std::min(spent, kLongestRest);
   part.readers.finish(work.reader.value());
   lower_due(part, part.started.load(kRelaxed) + kShortestInterval);
 }

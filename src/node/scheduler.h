@@ -16,7 +16,7 @@ namespace ranpool::node {
 /// A server's *parts* are its shards and, last, its heartbeats. In a *round* one core reads a part's queue,
 /// gives it a turn and sends what it wrote. Each part has a home core, whose cache holds its state, and any
 /// other core takes a round that is overdue. Between rounds a core runs its own shards' jobs, and steals
-/// another's large ones when it has none or theirs are more urgent. Before either, it *reads* for a shard
+/// another's large ones when it has none or theirs are more urgent. With no job, it *reads* for a shard
 /// that has more datagrams than its rounds should take: see Readers.
 ///
 /// `now` is monotonic, and `clock` is the node's own time, which jobs are dated by.
@@ -58,7 +58,7 @@ class Scheduler {
   void end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog = false);
   /// Returns the job's `finish` if this was its last task. The same core runs that next.
   std::optional<Work> end_step(const Work& work, Nanos spent, Nanos clock);
-  void end_read(int core, const Work& work, Nanos now, Nanos spent);
+  void end_read(const Work& work);
 
   /// The shard may have datagrams or finished jobs, and gets a round at its next poll.
   void poll(int part, Nanos now);
@@ -113,7 +113,6 @@ class Scheduler {
   };
 
   bool claim(int part, bool at_home, Nanos now);
-  std::optional<Work> take_read(int shard, Nanos now);
   std::optional<Work> take_step(int core, int looks, Nanos clock);
   static void lower_due(Part& part, Nanos due);
   TaskQueue::Sizes for_thieves(const Part& part) const;

@@ -6,7 +6,7 @@ duration_s: 0.6
 sites: 2
 carriers_per_site: 1
 carrier: {antennas: 4, ul_layers: 4, dl_layers: 4, users: 2, block_check: crc}
-traffic: {uplink_load: 0.2, downlink_load: 0.2, small_share: 0, snr_db: [35, 35]}
+traffic: {uplink_load: 0.3, downlink_load: 0.2, small_share: 0, snr_db: [35, 35]}
 pool: {servers: 3, cores_per_server: 16}
 fronthaul: {mtu: 1500}
 simulation: {phy: modelled}

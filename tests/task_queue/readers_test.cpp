@@ -52,7 +52,7 @@ TEST(Readers, ReadBesideARoundAndBringOnTheNext) {
   EXPECT_NE(first.reader.value(), second.reader.value());
   scheduler.end_round(0, 0, now + micros(15), now + kSlotTime);
   EXPECT_EQ(scheduler.due(0, true), now + kSlotTime);
-  scheduler.end_read(1, first, now + micros(20), micros(20));
+  scheduler.end_read(first);
   EXPECT_EQ(scheduler.due(0, true), now + Scheduler::kShortestInterval);
 }
 

@@ -321,7 +321,7 @@ bool ServerMachine::conclude(Core& core) {
       return true;
     }
     case Activity::kReading:
-      scheduler_->end_read(index_of(core), core.work, now(), part.readers.at(core.work.reader.value()).spent);
+      scheduler_->end_read(core.work);
       break;
     case Activity::kIdle:
     case Activity::kStalled:
