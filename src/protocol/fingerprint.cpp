@@ -109,7 +109,7 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     Term{"count of uplink streams (from carrier.antennas and radio.combining)",
                          s.phy.streams(), nr::kMaxAntennas},
                     Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000},
-                    word_term(kCarriers, carriers_digest(s)),
+                    Term{kCarriers, static_cast<std::int64_t>(carriers_digest(s) & kMostDigest), kMostDigest},
                     digest_term(kFibres, s.site_fibre),
                     word_term("epoch_ns", s.epoch),
                     digest_term("time_scale", std::array{s.time_scale}),

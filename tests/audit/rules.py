@@ -84,6 +84,7 @@ class CarrierAudit:
             found.add("deadline_moved", str(line))
         if end != "refused":
             self.admitted[slot] = end != "missed" and self.admitted.get(slot, True)
+            found.counts["refused"] += line.get("held_back", False)
         # The record has no time for a refused block's samples, but all of a slot's are due within the next.
         elif line["deadline_us"] - t_us < self.setting.deadline_us - SLOT_US:
             self.refused_late[slot] = line

@@ -57,4 +57,4 @@ class UncountedDatagrams(FaultTest):
         standby = next(server for server in pool.servers if server is not owner)
         pieces = sent_to(standby, lambda _, data: data.startswith(PIECE))
         # Its offset is then beyond any datagram.
-        self.assert_counted(pool, standby, [piece[:46] + b"\xff\xff" + piece[48:700] for piece in pieces])
+        self.assert_counted(pool, standby, [piece[:48] + b"\xff" * 4 + piece[52:700] for piece in pieces])

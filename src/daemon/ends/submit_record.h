@@ -5,8 +5,8 @@
 
 namespace ranpool::daemon {
 
-/// The record of a block that the checker cannot make again from a seed. `pdsch` is what the block stands for,
-/// and a `digest` of 0 says that its bytes are unknown.
+/// The record of a block that the checker cannot make again from a seed. `pdsch` is what the block stands
+/// for, and a `digest` of 0 says that its bytes are unknown.
 inline history::Submit digested_submit(Slot slot, const upper::DownlinkBlock& block, const phy::Pdsch& pdsch,
                                        std::uint64_t digest, bool follows) {
   const nr::PdschPdu& pdu = pdsch.pdu;
