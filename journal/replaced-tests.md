@@ -221,3 +221,20 @@ No second model has judged these.
 | --- | --- |
 | `operate.LossByHand.ASiteGoesWithThemAndItsUpperNodeSaysSo` | It lets the air second pass that the page is due after. Its wait was 0.8 air seconds, and so had passed only on a slow host |
 | `operate.PrometheusTest.TheRulesFireWhenTheyShould` | Its unserved site also has `refused_total`, which every site exports and the rule now reads |
+
+## A second model's verdict on real cells, the new admission and upper failover
+
+A model that wrote none of these changes judged those from b7fc2061 to 4ef5cdb9, by reading. It read the changed lines of the witness, of most of the checker, and of the cases and the tests of the search, the simulator, the server, custody and faults. Of the other tests it read only the changed assertions. It did not read new files.
+
+| change | verdict |
+| --- | --- |
+| The witness counts a site as cut off if it was at any time from the slot's end to the ACK | **Less strict**, by at most one deadline after the cut ends, and needed: such a block's copies were made during the cut, which assumption 2 covers |
+| With shared storage, the witness counts a site as cut off from *any* upper node, and takes any upper node's page | **Less strict.** It does not know who held the site, so a page about another node's site hides a silent loss. Pools with one upper node are judged as before |
+| The checker takes calls from every upper node that has served the site | As strict about order and repeats. A dead or rebooted one of them now excuses the site's unrecorded submissions, even while another held it |
+| `server.TwoStandbys` | **Less strict.** Two sites have wide blocks where three had, and it no longer asks that the standby with more time is preferred. It could not be restored: with the earlier load, 6 of its 120 blocks get no ACK, so the new admission takes less here |
+| `Ledger.ALostPartnersGrantsAreRealWorkUntilItIsHeardAgain` | Gone, with `on_takeover`. The other tests of the ledger keep their limits, but for one that expects the downlink's loan and one with a block of 700 us for 800 |
+| `trunk_admission_test.cpp`'s large plans now report `waiting` | The limits are the same, but they no longer cover a MAC that gives no `buffer_status` |
+| `shared_storage: false` in two cases, four stored schedules and one test of verdicts | As strict: it keeps what they played |
+| `sim-admit-crash-as-downlink-surges`, and the schedules of L136 and H92 | Stricter: they must now pass |
+| The tests of captures and framing | As strict for the uplink. The downlink left O-RAN's planes, and the test of sequence numbers through a crash no longer sees it |
+| The rest | They follow changed interfaces, and are as strict |

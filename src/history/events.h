@@ -171,6 +171,7 @@ struct Submit {
   std::uint32_t bytes = 0;  ///< or 0 for as many as the PRBs, the MCS and the layers give
   /// It is not the slot's first block. That goes without saying for one that starts above the last.
   bool follows = false;
+  bool is_15_khz = false;  ///< the carrier's spacing may have been changed since
 };
 
 /// Site: a downlink slot went on the air.

@@ -103,7 +103,7 @@ void fields(auto& io, Ending& e) {
 void fields(auto& io, Submit& e) {
   io.numbers(e.slot, e.user, e.first_prb, e.prbs, e.mcs, e.digested);
   io.word(e.payload_seed);
-  io.last_numbers(e.layers, e.bytes, e.follows);
+  io.last_numbers(e.layers, e.bytes, e.follows, e.is_15_khz);
 }
 void fields(auto& io, Air& e) {
   io.numbers(e.slot, e.carrier);

@@ -131,6 +131,7 @@ TEST_F(Cells, ACarrierThatCannotBeIsRefusedByLineAndCause) {
   EXPECT_THAT(error_of(kMixed, {"carrier.tdd=DU", "carrier.dl_layers=2"}),
               HasSubstr("every row of cells gives this"));
   EXPECT_THAT(error_of(kMixed, {"carrier.tdd=DU", "harq.plan_lead_slots=0"}), HasSubstr("half way through"));
+  EXPECT_THAT(error_of(kMixed, {"carrier.tdd=DU", "channel.offset_hz=-800"}), HasSubstr("up to 750 Hz"));
   EXPECT_THAT(error_of("site,duplex\nA,FDD\n", {"carrier.tdd=DU"}),
               HasSubstr("no row of cells is a TDD carrier"));
   EXPECT_THAT(error_of("", {"cells=none", "carrier.ul_layers=2"}), HasSubstr("need as many antennas"));

@@ -94,8 +94,9 @@ void DownlinkSource::place(const NewBlock& block) {
     const std::uint64_t digest = phy::digest(*sent.pdsch, encoder_->encode(sent.pdsch->pdu, bytes));
     history_.record(daemon::digested_submit(slot_, sent, *sent.pdsch, digest, !blocks_.empty()));
   } else {
-    history_.record(
-        history::Submit{slot_, sent.user, sent.first_prb, sent.prbs, sent.mcs, seed, false, sent.layers});
+    history::Submit submit{slot_, sent.user, sent.first_prb, sent.prbs, sent.mcs, seed, false, sent.layers};
+    submit.is_15_khz = scenario_.settings.carrier(scenario_.settings.carrier_of(sent.user)).scs_khz == 15;
+    history_.record(submit);
   }
   blocks_.push_back(sent);
   next_prb_ += block.prbs;

@@ -14,6 +14,12 @@ std::vector<double> modelled_loads(const Scenario& scenario) {
   return scenario.traffic.trace_rows ? std::vector<double>{} : site_loads(scenario, Direction::kUplink);
 }
 
+/// The carrier may have been changed since an earlier life began the block.
+bool can_take(const protocol::Carrier& carrier, const Harq::Block& block) {
+  return block.prbs <= carrier.prbs && block.layers() <= carrier.ul_layers &&
+         (block.is_crc_only != 0) == (carrier.block_check == protocol::BlockCheck::kCrc);
+}
+
 }  // namespace
 
 Cell::State::State(const Scenario& scenario, SurvivingLayout&& layout, std::uint32_t room)
@@ -163,15 +169,14 @@ void Cell::plan_carrier(int carrier, int carriers_left) {
 
 void Cell::plan_retransmissions(int carrier) {
   std::vector<Harq::Block*>& waiting = harq_.waiting(carrier);
-  const int prbs = scenario_.settings.prbs_of(carrier_);
-  const int layers = scenario_.settings.carrier(carrier_).ul_layers;
+  const protocol::Carrier its = scenario_.settings.carrier(carrier_);
+  const int prbs = its.prbs;
   const bool gives_up = state_.gives_up.front();
   auto kept = waiting.begin();
   auto next = waiting.begin();
   for (; next != waiting.end() && next_prb_ < prbs && plan_.size() < most_blocks_; ++next) {
     Harq::Block& block = **next;
-    // The carrier may have lost PRBs or layers since an earlier life began the block.
-    if ((gives_up || block.prbs > prbs || block.layers() > layers) && !served(block.user)) {
+    if ((gives_up || !can_take(its, block)) && !served(block.user)) {
       harq_.give_up(block, slot_, time_of_plan(slot_));
       pass_over(block.user);
     } else if (served(block.user) || block.prbs > prbs - next_prb_) {

@@ -182,6 +182,7 @@ const Harq::Block& Harq::start(const NewBlock& block, Slot slot, bool held_back)
   increment(state_.progress.front().created);
 
   Window& window = log_.edit(state_.windows[block.user - first_user_]);
+  const bool is_crc_only = protocol::block_check_of(settings_, block.user) == protocol::BlockCheck::kCrc;
   log_.edit(state_.blocks[index]) = {.seq = window.next++,
                                      .born = slot,
                                      .slot = slot,
@@ -191,6 +192,7 @@ const Harq::Block& Harq::start(const NewBlock& block, Slot slot, bool held_back)
                                      .mean_snr_db = static_cast<float>(block.mean_snr_db),
                                      .prbs = static_cast<std::uint16_t>(block.prbs),
                                      .mcs = static_cast<std::uint8_t>(block.mcs),
+                                     .is_crc_only = static_cast<std::uint8_t>(is_crc_only),
                                      .more_layers = static_cast<std::uint8_t>(block.layers - 1),
                                      .transmission = 0,
                                      .waited = 0,

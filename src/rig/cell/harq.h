@@ -38,7 +38,8 @@ class Harq {
     UserId user;
     float mean_snr_db;
     std::uint16_t prbs;
-    std::uint8_t mcs : 6;
+    std::uint8_t mcs : 5;
+    std::uint8_t is_crc_only : 1;  ///< its carrier had `block_check: crc` when it began
     std::uint8_t more_layers : 2;  ///< beyond the first, so that a block which 0.6.0 left has one
     std::uint8_t transmission;
     std::uint8_t waited;

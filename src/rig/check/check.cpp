@@ -81,7 +81,7 @@ Findings check_carriers(const RunContext& run, int threads) {
   std::vector<SlotEncoder> encoders;
   for (int thread = 0; thread < threads; ++thread) {
     parts.push_back(run.no_findings());
-    encoders.emplace_back(run.settings, run.phy);
+    encoders.emplace_back(run.phy);
   }
   parallel_for(carriers.size(), threads, [&](std::size_t item, int thread) {
     check_carrier(run, carriers[item], parts[thread], encoders[thread]);

@@ -67,7 +67,7 @@ std::string text_of(const protocol::Settings& settings, const HistoryFilter& fil
   std::string text;
   text.reserve(8 * piece.records.size());
   EventLines lines(settings, piece.stream->node(), piece.life, text);
-  SlotEncoder encoder(settings, settings.phy);
+  SlotEncoder encoder(settings.phy);
   std::vector<history::Submit> submission;
   const auto finish_submission = [&] {
     if (submission.empty()) return;

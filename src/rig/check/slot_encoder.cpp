@@ -9,7 +9,7 @@ std::uint64_t SlotEncoder::digest_of(CarrierId carrier, const history::Submit& b
   if (!encoder_) encoder_.emplace(config_);
   phy::Pdsch pdsch;
   phy::expand({block.user, block.first_prb, block.prbs, block.mcs, std::max<std::uint8_t>(block.layers, 1)},
-              carrier, settings_.carrier(carrier).numerology(), block.slot, pdsch);
+              carrier, block.is_15_khz ? 0 : 1, block.slot, pdsch);
   payload_.resize(std::max<std::size_t>(payload_.size(), pdsch.pdu.tb_size));
   const MutableBytes payload(payload_.data(), pdsch.pdu.tb_size);
   history::fill_payload(block.payload_seed, payload);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "history/events.h"
-#include "protocol/settings.h"
 #include "rig/check/released_symbols.h"
 
 namespace ranpool::rig {
@@ -13,16 +12,14 @@ namespace ranpool::rig {
 /// Works out what a downlink slot should be on the air from what the upper layers handed in.
 class SlotEncoder {
  public:
-  /// `settings` outlive it, and `config` is what the servers ran.
-  SlotEncoder(const protocol::Settings& settings, const phy::Config& config)
-      : settings_(settings), config_(config) {}
+  /// `config` is what the servers ran.
+  explicit SlotEncoder(const phy::Config& config) : config_(config) {}
 
   std::uint64_t digest(CarrierId carrier, std::span<const history::Submit> blocks);
 
  private:
   std::uint64_t digest_of(CarrierId carrier, const history::Submit& block);
 
-  const protocol::Settings& settings_;
   phy::Config config_;
   /// These two are made when first needed.
   std::optional<phy::SecondEncoder> encoder_;

@@ -117,6 +117,15 @@ void check_tdd(const Scenario& scenario, const Values& values) {
   check(Direction::kDownlink, "traffic.downlink_load", scenario.traffic.downlink_load);
 }
 
+// At 15 kHz, 778 Hz turns the channel half a circle from one pilot symbol to the other.
+void check_offset(const Scenario& scenario, const Values& values) {
+  constexpr double kMostHz = 750;
+  if (scenario.settings.scs_khz == 15 && std::abs(scenario.propagation.offset_hz) > kMostHz) {
+    config::fail(values, {"channel.offset_hz"},
+                 fmt::format("the pilots of a 15 kHz carrier show an offset of up to {} Hz", kMostHz));
+  }
+}
+
 void check_switch(const Scenario& scenario, const Values& values) {
   const protocol::Settings& s = scenario.settings;
   if (scenario.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
@@ -167,6 +176,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   if (use == Use::kToPlay) {
     config::check_timing(settings, document.values());
     check_decoder(scenario, document.values());
+    check_offset(scenario, document.values());
   }
   check_tdd(scenario, document.values());
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);

@@ -279,6 +279,22 @@ TEST(Crash, BlocksThatANarrowedCarrierCannotTakeAreGivenUp) {
   EXPECT_FALSE(site.cell->has_open_blocks());
 }
 
+TEST(Crash, BlocksThatBeganUnderAnotherBlockCheckAreGivenUp) {
+  using enum protocol::BlockCheck;
+  for (const auto& [then, now] : {std::pair{kPool, kCrc}, {kCrc, kPool}, {kCrc, kCrc}}) {
+    Scenario scenario = parse_scenario("{sites: 1, duration_s: 0.025, traffic: {uplink_load: 0.5}}");
+    scenario.settings.block_check = then;
+    FakeSite site(scenario);
+    site.run(50);
+    site.scenario.settings.block_check = now;
+    site.restart();
+    site.run(200);
+    ASSERT_GE(site.history.attempts.back().slot, 50);
+    for (const history::Attempt& attempt : site.history.attempts)
+      EXPECT_EQ(attempt.gives_up, attempt.slot >= 50 && then != now);
+  }
+}
+
 TEST(ReferenceApplication, SyncsNothingWhileItsDiskIsFull) {
   const Scenario scenario =
       parse_scenario("{sites: 1, events: [{at_s: 0, do: full_disk, node: upper-0, for_s: 0.1}]}");

@@ -6,16 +6,23 @@ namespace ranpool::rig {
 namespace {
 
 std::uint64_t digest_with(std::uint8_t layers, bool modelled) {
-  const protocol::Settings settings;
   const std::array<history::Submit, 2> blocks = {
       {{37, 9, 0, 1, 3, 11, false, layers}, {37, 10, 5, 60, 20, 12, false, layers}}};
-  return SlotEncoder(settings, {.modelled = modelled}).digest(2, blocks);
+  return SlotEncoder(phy::Config{.modelled = modelled}).digest(2, blocks);
 }
 
 // The numbers are from 0.6.0's own SlotEncoder.
 TEST(SlotEncoder, GivesABlockOfAnEarlierReleaseTheDigestThatItHadThere) {
   EXPECT_EQ(digest_with(0, false), 0x032159ee2654103e);
   EXPECT_EQ(digest_with(0, true), 0xc65c9342daa83862);
+}
+
+TEST(SlotEncoder, EncodesABlockAtTheSpacingThatItWasSubmittedAt) {
+  SlotEncoder encoder(phy::Config{});
+  std::array<history::Submit, 1> blocks = {{{36, 9, 0, 4, 3, 11}}};
+  const std::uint64_t at_30_khz = encoder.digest(2, blocks);
+  blocks[0].is_15_khz = true;
+  EXPECT_NE(encoder.digest(2, blocks), at_30_khz);
 }
 
 TEST(SlotEncoder, ABlockBelowTheLastIsOfTheSameSubmissionOnlyIfItSaysSo) {

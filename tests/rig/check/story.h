@@ -121,7 +121,7 @@ class Story {
  private:
   std::filesystem::path dir_;
   std::map<NodeId, history::BufferRecorder> nodes_;
-  SlotEncoder encoder_{scenario.settings, {.modelled = true}};
+  SlotEncoder encoder_{phy::Config{.modelled = true}};
 };
 
 /// Each violation that a report names, as `promise: what`.
