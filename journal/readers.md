@@ -49,3 +49,14 @@ These are from before the last change below.
 
 Handing in a datagram, a block's copy and release, sealing and sending the downlink, and joining and verifying what comes in pieces. In the overloads, one site of 12 four-antenna carriers
 at MTU 1500 delivered only 306 Mbit/s of uplink on 96 cores. Only a split by carrier would lift all of that.
+
+## Live at true time
+
+Three plays by turns, on DPDK, met a virtual EPYC whose CPUs waited 10 to 73 s for their host in each. Neither version held anything, and the rig itself was late in 6 to 93% of slots, so they need repeating.
+
+| | PRBs refused, %: before; after | on time, %: before; after |
+| --- | --- | --- |
+| `peak-cells.yaml`, one site | 95, 99, 97; 94, 95, 93 | 68, 92, 94; 44, 91, 42 |
+| `capacity.yaml`, 27 carriers a core on 4 x 2 | 82, 78, 81; 68, 76, 46 | 39, 44, 27; 18, 33, 7 |
+
+In all six pairs the new version refused less and was late more often. It may admit too much on a host that stalls.
