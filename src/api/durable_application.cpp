@@ -47,10 +47,8 @@ upper::Sender& sender_in(const DurableOptions& options) {
   return options.sender != nullptr ? *options.sender : silence;
 }
 
-}  // namespace
-
-void DurableApplication::import(const std::filesystem::path& folder, const Network& network,
-                                std::span<const upper::StoredCursor> cursors, Bytes checkpoint) {
+std::map<int, std::vector<upper::StoredCursor>> cursors_by_site(
+    const Network& network, std::span<const upper::StoredCursor> cursors) {
   if (network.epoch == 0) throw InputError("only a pool that is started by hand has cursors to import");
   std::map<int, std::vector<upper::StoredCursor>> by_site;
   for (const upper::StoredCursor& cursor : cursors) {
@@ -60,10 +58,32 @@ void DurableApplication::import(const std::filesystem::path& folder, const Netwo
     }
     by_site[static_cast<int>(cursor.user) / (network.users() / network.sites)].push_back(cursor);
   }
+  return by_site;
+}
+
+}  // namespace
+
+void DurableApplication::import(const std::filesystem::path& folder, const Network& network,
+                                std::span<const upper::StoredCursor> cursors, Bytes checkpoint) {
   std::vector<upper::Entry> entries;
-  for (const auto& [site, own] : by_site)
+  for (const auto& [site, own] : cursors_by_site(network, cursors))
     std::ranges::copy(upper::imported_ledger(network.epoch, site, own), std::back_inserter(entries));
   LogWriter::begin_log(folder, entries, checkpoint);
+}
+
+void DurableApplication::import_shared(const std::filesystem::path& folder, const Network& network,
+                                       std::span<const upper::StoredCursor> cursors,
+                                       const std::function<std::vector<std::uint8_t>(int site)>& checkpoint) {
+  const auto by_site = cursors_by_site(network, cursors);
+  Log::prepare(folder);
+  for (const auto& [site, own] : by_site) {
+    if (durable::has_site_log(folder, site)) {
+      throw InputError(fmt::format("{} has a log of site-{} already, and cursors are imported once",
+                                   folder.string(), site));
+    }
+  }
+  for (const auto& [site, own] : by_site)
+    durable::begin_site_log(folder, site, upper::imported_ledger(network.epoch, site, own), checkpoint(site));
 }
 
 DurableApplication::DurableApplication(const std::filesystem::path& folder, Receiver& receiver,
@@ -77,6 +97,11 @@ DurableApplication::DurableApplication(const std::filesystem::path& folder, Rece
                                        const SharedOptions& options)
     : sender_(sender_in({options.sender})), shares_storage_(true) {
   Log::prepare(folder);
+  if (Log::exists(folder)) {
+    throw InputError(folder.string() +
+                     " has the log of a node that shares nothing. Cursors for a shared folder are imported "
+                     "with import_shared");
+  }
   logs_ =
       durable::site_logs(std::filesystem::absolute(folder), std::move(receivers), options.checkpoint_bytes);
 }

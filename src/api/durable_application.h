@@ -73,12 +73,18 @@ class DurableApplication final : public upper::Application {
   /// `restore` is to get. Throws InputError if the folder has a log, or a cursor is of no place.
   static void import(const std::filesystem::path& folder, const Network& network,
                      std::span<const upper::StoredCursor> cursors, Bytes checkpoint);
+  /// The same for a folder that the upper nodes share: it makes the log of each site that has a cursor here.
+  /// If one of those has a log, it makes none.
+  static void import_shared(const std::filesystem::path& folder, const Network& network,
+                            std::span<const upper::StoredCursor> cursors,
+                            const std::function<std::vector<std::uint8_t>(int site)>& checkpoint);
 
   /// Makes the folder if need be, but not its parent. The receiver and the sender outlive it.
   DurableApplication(const std::filesystem::path& folder, Receiver& receiver,
                      const DurableOptions& options = {});
   /// For a folder that all upper nodes share, so that they take over each other's sites. It has a log for
   /// each site, in `site-N`. A claim or a restore of one takes only that site from the run.
+  /// Throws InputError if the folder has the log of a node that shares nothing.
   DurableApplication(const std::filesystem::path& folder, Receivers receivers,
                      const SharedOptions& options = {});
   DurableApplication(const DurableApplication&) = delete;

@@ -108,9 +108,14 @@ void LogWriter::begin_log(const std::filesystem::path& folder, std::span<const u
   Ledgers ledgers;
   for (const upper::Entry& entry : entries) ledgers.put(entry);
   Log::prepare(folder);
-  if (Log::exists(folder))
-    throw InputError(folder.string() + " has a log already, and cursors are imported once");
+  const auto require_none = [&] {
+    if (Log::exists(folder))
+      throw InputError(folder.string() + " has a log already, and cursors are imported once");
+  };
+  require_none();
   Log log(folder);
+  // A node may have begun one just before this claim.
+  require_none();
   ledgers.save(log, checkpoint);
 }
 

@@ -3,8 +3,14 @@
 #include <deque>
 #include <thread>
 
+#include "durable/log.h"
+
 namespace ranpool::durable {
 namespace {
+
+std::filesystem::path folder_of(const std::filesystem::path& folder, int site) {
+  return folder / NodeId::site(site).name();
+}
 
 // Both have a thread from the start, since `run_upper` may confine its caller, and any thread that it starts,
 // to one core.
@@ -48,7 +54,7 @@ class SiteLogs final : public Logs {
     if (!starter_.joinable())
       throw InputError("a DurableApplication serves one run: make another for the next");
     release(site);
-    const auto made = std::make_shared<Claim>(folder_ / NodeId::site(site).name(), checkpoint_bytes_);
+    const auto made = std::make_shared<Claim>(folder_of(folder_, site), checkpoint_bytes_);
     made->writer.claim();
     claims_[site] = made;
     const std::scoped_lock lock(mutex_);
@@ -158,6 +164,15 @@ std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver,
 std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers,
                                 std::size_t checkpoint_bytes) {
   return std::make_unique<SiteLogs>(std::move(folder), std::move(receivers), checkpoint_bytes);
+}
+
+bool has_site_log(const std::filesystem::path& folder, int site) {
+  return exists(folder_of(folder, site)) && Log::exists(folder_of(folder, site));
+}
+
+void begin_site_log(const std::filesystem::path& folder, int site, std::span<const upper::Entry> entries,
+                    Bytes checkpoint) {
+  LogWriter::begin_log(folder_of(folder, site), entries, checkpoint);
 }
 
 }  // namespace ranpool::durable

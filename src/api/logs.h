@@ -26,5 +26,9 @@ std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver, 
 /// One for each site, in a folder of its own, which any node may claim.
 std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers,
                                 std::size_t checkpoint_bytes);
+/// These two are of such a folder. The second is as LogWriter::begin_log.
+bool has_site_log(const std::filesystem::path& folder, int site);
+void begin_site_log(const std::filesystem::path& folder, int site, std::span<const upper::Entry> entries,
+                    Bytes checkpoint);
 
 }  // namespace ranpool::durable

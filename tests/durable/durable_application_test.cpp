@@ -377,5 +377,38 @@ TEST_F(Durable, ImportsCursorsOnce) {
   EXPECT_EQ(counter.restored, 4);
 }
 
+TEST_F(Durable, ImportsCursorsOnceForEachSiteOfASharedFolder) {
+  const Network network{.sites = 2, .carriers_per_site = 1, .users_per_carrier = 2, .epoch = 7};
+  const std::vector<upper::StoredCursor> cursors{{0, 4}, {2, 9}};
+  const auto of_site = [&](int site) { return std::span(cursors).subspan(site, 1); };
+  const auto checkpoint = [](int site) {
+    Counter counter;
+    counter.blocks = 10 + site;
+    return counter.checkpoint();
+  };
+  DurableApplication::import_shared(folder, network, of_site(1), checkpoint);
+  EXPECT_THAT([&] { DurableApplication::import_shared(folder, network, cursors, checkpoint); },
+              ThrowsMessage<InputError>(HasSubstr("has a log of site-1 already")));
+  DurableApplication::import_shared(folder, network, of_site(0), checkpoint);
+  const Counter* latest = nullptr;
+  DurableApplication application(folder, [&](int /*site*/) {
+    auto counter = std::make_unique<Counter>();
+    latest = counter.get();
+    return counter;
+  });
+  for (const int site : {0, 1}) {
+    EXPECT_THAT(start(application, site),
+                testing::UnorderedElementsAreArray(upper::imported_ledger(7, site, of_site(site))));
+    EXPECT_THAT(latest, testing::Field(&Counter::restored, 10 + site));
+  }
+}
+
+TEST_F(Durable, DoesNotShareAFolderWhoseLogItWouldPassOver) {
+  Life(folder).save(1);
+  const Receivers receivers = [](int /*site*/) { return std::make_unique<Counter>(); };
+  EXPECT_THAT([&] { const DurableApplication application(folder, receivers); },
+              ThrowsMessage<InputError>(HasSubstr("shares nothing")));
+}
+
 }  // namespace
 }  // namespace ranpool

@@ -217,15 +217,28 @@ class UpperFailover(FaultTest):
         pool.start(first)
         pool.judge()
 
-    def test_reference_application_fails_over_and_is_checked(self) -> None:
+    def reference_pool(self) -> Pool:
         load = {"traffic.uplink_load": 0.1, "traffic.downlink_load": 0.1}
-        pool = self.use(Pool(sites=2, uppers=2, etcd=True, rig=("site", "upper"), settings=load))
+        return self.use(Pool(sites=2, uppers=2, etcd=True, rig=("site", "upper"), settings=load))
+
+    def test_reference_application_fails_over_and_is_checked(self) -> None:
+        self.share_fail_over_and_check(self.reference_pool())
+
+    def test_reference_application_takes_its_ledgers_into_shared_storage(self) -> None:
+        pool = self.reference_pool()
+        pool.start()
+        pool.until("both deliver", lambda: all(one.metric("delivered_total") > 50 for one in pool.uppers))
+        pool.stop(*pool.uppers)
+        self.share_fail_over_and_check(pool)
+
+    def share_fail_over_and_check(self, pool: Pool) -> None:
         STORAGE.mkdir()
         for upper in pool.uppers:
             (upper.folder / "shared-ledgers").symlink_to(STORAGE)
         first, second = pool.uppers
         pool.start()
         pool.until("both deliver", lambda: all(one.metric("delivered_total") > 50 for one in pool.uppers))
+        pool.expect("both serve", lambda: all(one.metric("sites_serving") == 1 for one in pool.uppers))
         pool.kill(first)
         pool.expect("the other has both sites", lambda: second.metric("sites_serving") == 2)
         pool.start(first)

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "api/durable_application.h"
 #include "base/error.h"
 #include "base/random.h"
 #include "daemon/node_process.h"
@@ -14,6 +13,7 @@
 #include "rig/launch/deployment.h"
 #include "rig/launch/released_state.h"
 #include "rig/launch/run_memory.h"
+#include "rig/launch/shared_ledgers.h"
 #include "rig/launch/wire_attachment.h"
 #include "rig/switch/switch.h"
 
@@ -42,29 +42,12 @@ int least_sites(const NodeOptions& options, std::int64_t epoch) {
   return sites;
 }
 
-/// The reference application keeps nothing but its ledgers.
-class Discarder final : public Receiver {
- public:
-  void restore(Bytes /*checkpoint*/) override {}
-  void take(const Record& /*record*/) override {}
-  std::vector<std::uint8_t> checkpoint() override { return {}; }
-};
-
-/// Null unless it is an upper node, started by hand from a folder that has this.
-std::shared_ptr<upper::Application> shared_ledgers(const NodeOptions& options) {
-  const std::filesystem::path folder = options.folder / "shared-ledgers";
-  if (options.node.kind() != NodeKind::kUpper || options.supervised ||
-      !(is_symlink(folder) || exists(folder)))
-    return nullptr;
-  if (!is_directory(folder)) throw InputError(folder.string() + " is no folder. Is it mounted?");
-  return std::make_shared<DurableApplication>(folder,
-                                              [](int /*site*/) { return std::make_unique<Discarder>(); });
-}
-
 class RigRole final : public daemon::Role {
  public:
   RigRole(const NodeOptions& node_options, Scenario& scenario)
-      : Role(node_options, scenario), scenario_(scenario), shared_ledgers_(shared_ledgers(node_options)) {}
+      : Role(node_options, scenario),
+        scenario_(scenario),
+        shared_ledgers_(SharedLedgers::find(node_options, scenario.settings)) {}
 
   std::size_t surviving_bytes(NodeId node) const override { return rig::surviving_bytes(scenario_, node); }
   std::size_t released_surviving_bytes(NodeId node) const override {
@@ -82,11 +65,15 @@ class RigRole final : public daemon::Role {
 
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
-    if (shared_ledgers_) return make_sharing_upper(scenario_, node.index(), host, surviving, shared_ledgers_);
-    if (!syncs_cursors()) return rig::make_node(scenario_, node, host, surviving);
-    node::Disk& disk = *host.disk();
-    released::date(scenario_.settings, node.index(), least_sites(options, disk.epoch()), disk);
-    return make_upper_on_disk(scenario_, node.index(), host, surviving);
+    if (uses_own_ledgers()) {
+      node::Disk& disk = *host.disk();
+      released::date(scenario_.settings, node.index(), least_sites(options, disk.epoch()), disk);
+      if (!shared_ledgers_) return make_upper_on_disk(scenario_, node.index(), host, surviving);
+      ReferenceApplication own(scenario_, node.index(), host.history(), surviving, disk, host.counters());
+      shared_ledgers_->carry_over(own);
+    }
+    if (!shared_ledgers_) return rig::make_node(scenario_, node, host, surviving);
+    return make_sharing_upper(scenario_, node.index(), host, surviving, shared_ledgers_->storage());
   }
 
   std::unique_ptr<daemon::Attachment> attach(const live::AddressBook& book) const override {
@@ -97,7 +84,7 @@ class RigRole final : public daemon::Role {
   }
 
   std::optional<live::FileDisk::Options> disk(const live::AddressBook& book) const override {
-    if (syncs_cursors())
+    if (uses_own_ledgers())
       return live::FileDisk::Options{
           .folder = spool_folder(options), .epoch = book.epoch, .reuses_files = true};
     auto disk = Role::disk(book);
@@ -125,7 +112,9 @@ class RigRole final : public daemon::Role {
  private:
   bool is(NodeKind kind) const { return options.node.kind() == kind; }
   /// Under `run` no reboot is real, and a model of a disk serves.
-  bool syncs_cursors() const { return is(NodeKind::kUpper) && !options.supervised && !shared_ledgers_; }
+  bool uses_own_ledgers() const {
+    return is(NodeKind::kUpper) && !options.supervised && (!shared_ledgers_ || shared_ledgers_->lacks_any());
+  }
 
   std::function<void()> misbehaviour(live::Timebase timebase) const {
     return [delay = timebase.wall_span(scenario_.disk.delay), faults = disk_faults(scenario_, options.node),
@@ -139,7 +128,7 @@ class RigRole final : public daemon::Role {
   }
 
   const Scenario& scenario_;
-  std::shared_ptr<upper::Application> shared_ledgers_;
+  std::optional<SharedLedgers> shared_ledgers_;
 };
 
 void run_switch(daemon::NodeProcess& process, const Scenario& scenario) {
