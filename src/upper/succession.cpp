@@ -31,9 +31,9 @@ Succession::Succession(const SiteLink::Shared& shared, const protocol::PoolMap& 
 bool Succession::on_followed(const protocol::Tenure& tenure) {
   if (tenure.site >= sites_.size() || !protocol::is_plausible(tenure.first_slot)) return false;
   Seat* seat = seat_of(tenure.site);
-  if (seat == nullptr || !tenure.excludes(seat->tenure())) return true;
+  if (seat != nullptr && !tenure.excludes(seat->tenure())) return true;
   sites_[tenure.site].highest = std::max(sites_[tenure.site].highest, tenure.term);
-  seat->yield(tenure.first_slot);
+  if (seat != nullptr) seat->yield(tenure.first_slot);
   return true;
 }
 
@@ -85,13 +85,15 @@ bool Succession::wants(int site) const {
   }
   if (attendance_.fit_for() == 0 || !takes_sites(self()) || its.refusal == refusal_of(its)) return false;
   const bool is_sent_away = duties_[holder]->is_leaving();
-  if (its.stored.holder.term == 0) {
+  const Slot absence = attendance_.absence_of(holder);
+  const bool is_gone = absence >= Attendance::kGoneAfter;
+  // The servers remember a term that the store has lost, and a holder that runs enters itself again.
+  if (its.stored.holder.term == 0 && !(is_gone && its.highest != 0)) {
     // Its node shares no storage, or has yet to say. Then it takes the operator's word.
     if (its.stored.number != 0 || (!is_sent_away && its.home == holder)) return false;
   }
   // One that is first may be cut off from the store.
-  if (const Slot absence = attendance_.absence_of(holder); absence >= Attendance::kGoneAfter)
-    return absence >= Attendance::kGoneAfter * (1 + rank_for(site));
+  if (is_gone) return absence >= Attendance::kGoneAfter * (1 + rank_for(site));
   if (is_sent_away) return rank_for(site) == 0;
   return its.home == self() && (its.is_ordered || attendance_.fit_for() >= kToProveItself);
 }
@@ -200,11 +202,20 @@ void Succession::announce() {
   if (boots_.now() < announce_at_) return;
   announce_gap_ = std::clamp(2 * announce_gap_, kShortestAnnounceGap, kLongestAnnounceGap);
   announce_at_ = boots_.now() + announce_gap_;
-  for (const auto& [site, seat] : seats_) {
-    for (int server = 0; seat.serving() != nullptr && server < context_.settings.servers; ++server) {
+  const auto tell_servers = [&](const protocol::Tenure& tenure) {
+    for (int server = 0; server < context_.settings.servers; ++server) {
       // A spare may have no address.
       if (boots_.of(server) != 0 || !boots_.is_idle(server))
-        shared_.servers.to(NodeId::server(server), site).add(seat.tenure());
+        shared_.servers.to(NodeId::server(server), tenure.site).add(tenure);
+    }
+  };
+  for (int site = 0; site < std::ssize(sites_); ++site) {
+    if (const Seat* seat = seat_of(site); seat != nullptr && seat->serving() != nullptr) {
+      tell_servers(seat->tenure());
+    } else if (sites_[site].stored.holder.term == 0 &&
+               attendance_.absence_of(holder_of(site)) >= Attendance::kGoneAfter) {
+      // Term 0 displaces nobody, so each server answers with the tenure that it follows.
+      tell_servers({static_cast<std::uint16_t>(site), static_cast<std::uint16_t>(self())});
     }
   }
 }

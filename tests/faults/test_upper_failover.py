@@ -147,6 +147,19 @@ class UpperFailover(FaultTest):
         expect_served_by(pool, second, pool.site)
         pool.judge()
 
+    def test_sites_of_a_dead_upper_node_are_taken_though_etcd_has_been_emptied(self) -> None:
+        pool = self.start(sharing())
+        first, second = pool.uppers
+        assert pool.etcd
+        pool.etcd.stop()
+        pool.kill(first)
+        pool.etcd.restore(None)
+        for site in pool.sites:
+            expect_served_by(pool, second, site)
+        pool.start(first)
+        expect_served_by(pool, first, pool.site)
+        pool.judge()
+
     def test_successor_dies_in_the_middle_of_a_drain(self) -> None:
         pool, since = self.start(sharing(3)), now()
         first, *others = pool.uppers
