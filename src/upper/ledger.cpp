@@ -144,8 +144,10 @@ const Run* Ledger::run(RunId id) const {
 }
 
 void Ledger::expect_run(RunId id) {
-  if (runs_.size() < kMostRuns && !runs_.contains(id))
-    note_behind(is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
+  if (runs_.size() >= kMostRuns || runs_.contains(id)) return;
+  note_behind(is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
+  // Otherwise its users' next blocks would raise a page that has been accepted.
+  if (!is_blank()) set_run({.id = id, .is_settled = true});
 }
 
 std::vector<Run> Ledger::runs() const {

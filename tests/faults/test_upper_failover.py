@@ -230,6 +230,29 @@ class UpperFailover(FaultTest):
         pool.start(first)
         pool.judge()
 
+    def test_page_stays_accepted_after_empty_storage_is_adopted(self) -> None:
+        load = {"traffic.uplink_load": 0.1, "traffic.downlink_load": 0.1}
+        pool = self.use(Pool(one_host=True, rig=("site", "upper"), settings=load))
+        upper, storage = pool.upper, pool.folder / "shared-ledgers"
+        storage.mkdir()
+        pool.start()
+        pool.until("it delivers", lambda: upper.metric("delivered_total") > 50)
+        pool.drain(pool.site)
+        pool.stop(*pool.running())
+        storage.rename(pool.folder / "lost")
+        storage.mkdir()
+        pool.adopt()
+        pool.start()
+        pool.add(pool.site)
+        pool.expect("it pages", pool.pages)
+        before = upper.metric("delivered_total")
+        pool.expect("it delivers", lambda: upper.metric("delivered_total") > before + 100)
+        pool.accept()
+        pool.expect("the page ends", lambda: not pool.pages())
+        after = upper.metric("delivered_total")
+        pool.expect("it delivers", lambda: upper.metric("delivered_total") > after + 100)
+        self.assertEqual(pool.pages(), [])
+
     def reference_pool(self) -> Pool:
         load = {"traffic.uplink_load": 0.1, "traffic.downlink_load": 0.1}
         return self.use(Pool(sites=2, uppers=2, etcd=True, rig=("site", "upper"), settings=load))
