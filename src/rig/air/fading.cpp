@@ -3,7 +3,6 @@
 #include <cmath>
 #include <numbers>
 
-#include "base/random.h"
 #include "rig/air/delay_lines.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -82,7 +81,7 @@ double draw_line_of_sight(const FadingPath& path, std::span<Taps> layers) {
   constexpr std::array<nr::Complex, 4> kQuarterTurns = {{{1, 0}, {0, 1}, {-1, 0}, {0, -1}}};
   Random random(path.seed);
   for (int antenna = 0; antenna < path.antennas; ++antenna) {
-    nr::Complex gain = std::polar(path.amplitude, static_cast<float>(kTurn * random.uniform()));
+    nr::Complex gain = draw_flat_gain(path.amplitude, random);
     for (Taps& taps : layers) {
       taps[antenna][0][0] = gain.real();
       taps[antenna][0][kTapLanes] = gain.imag();
@@ -218,6 +217,10 @@ HWY_AFTER_NAMESPACE();
 namespace ranpool::rig {
 
 HWY_EXPORT(fade_grid);
+
+nr::Complex draw_flat_gain(float amplitude, Random& random) {
+  return std::polar(amplitude, static_cast<float>(2 * std::numbers::pi * random.uniform()));
+}
 
 void fade(const FadingPath& path, const phy::Pusch& pusch, const phy::Signal& signal, const nr::Iq* noise,
           nr::Iq* out) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/random.h"
 #include "nr/modulation/grid.h"
 #include "phy/transmitter.h"
 #include "rig/air/propagation.h"
@@ -16,6 +17,9 @@ struct FadingPath {
   /// Of all layers' data together, as the root of the mean power over all fades.
   float amplitude = 0;
 };
+
+/// A flat channel's gain at the next antenna. `random` starts from the path's seed.
+nr::Complex draw_flat_gain(float amplitude, Random& random);
 
 /// Writes each antenna's 14 symbols in turn: `noise` plus what became of `signal`. Both are followed by
 /// nr::kPadding.

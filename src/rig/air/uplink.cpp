@@ -83,12 +83,17 @@ std::span<const nr::Iq> Uplink::send(const AirConfig& config, const phy::Pusch& 
   const auto samples = noise(added, antennas * nr::grid_elements(pusch.pdu.rb_size));
   if (block.empty()) return samples;
   const phy::Signal signal = transmitter_.send(pusch.pdu, block);
-  if (antennas == 1 && config.propagation.is_still() && has_usual_symbols(pusch.pdu)) {
-    add_signal(signal.points.layer(0), pusch.pdu.qam_mod_order, gain, samples_.data());
-    return samples;
-  }
   const FadingPath path{config.propagation, antennas, mix(mix(config.seed, kFadingLabel), pusch.user),
                         std::abs(gain)};
+  if (pusch.pdu.nr_of_layers == 1 && config.propagation.is_still() && has_usual_symbols(pusch.pdu)) {
+    Random random(path.seed);
+    for (int antenna = 0; antenna < antennas; ++antenna) {
+      add_signal(signal.points.layer(0), pusch.pdu.qam_mod_order,
+                 antennas == 1 ? gain : draw_flat_gain(path.amplitude, random),
+                 &samples_[antenna * nr::grid_elements(pusch.pdu.rb_size)]);
+    }
+    return samples;
+  }
   fade(path, pusch, signal, samples.data(), faded_.data());
   return {faded_.data(), samples.size()};
 }
