@@ -6,6 +6,7 @@
 #include <set>
 
 #include "rig/launch/run_memory.h"
+#include "rig/scenario/carrier_mix.h"
 
 namespace ranpool::rig {
 namespace {
@@ -59,11 +60,17 @@ Loads peak_loads(const Scenario& scenario) {
 
 double in_cores(double micros_per_slot) { return micros_per_slot * micros(1) / kSlotTime; }
 
+// Under TDD all sites' uplink comes at once, and the rig has about two ticks for each one that carries any.
+double uplink_burst(const Scenario& scenario) {
+  const double share = busy_tick_share(scenario.settings, Direction::kUplink);
+  return share > 0 ? std::max(1.0, 0.5 / share) : 1;
+}
+
 // The cores that all sites keep busy at true time.
-double site_cores(const Scenario& scenario, const RigPrices& prices) {
+double site_cores(const Scenario& scenario, const RigPrices& prices, double burst = 1) {
   const Loads loads = peak_loads(scenario);
   return in_cores(scenario.settings.real_carriers() *
-                  (kPerCarrier + prices.idle_uplink + loads.uplink * prices.full_uplink +
+                  (kPerCarrier + prices.idle_uplink + burst * loads.uplink * prices.full_uplink +
                    loads.downlink * kPerFullDownlink));
 }
 
@@ -209,7 +216,8 @@ Layout lay_out(const Scenario& scenario, int cores, int free_cores, const RigPri
   layout.time_scale = scenario.time_scale.value_or(layout.polls ? 1 : stretched_scale(scenario, cores));
   if (!layout.polls) spare = cores - 1;
   const auto [uplink, downlink] = switch_cores(scenario, prices, bundles);
-  std::array<double, 3> wanted = {site_cores(scenario, prices), uplink, downlink};
+  const double burst = uplink_burst(scenario);
+  std::array<double, 3> wanted = {site_cores(scenario, prices, burst), burst * uplink, downlink};
   for (double& one : wanted) one /= layout.time_scale;
   const Threads threads = share_out(spare, wanted, settings);
   layout.switch_uplink_ports = threads.uplink;
