@@ -203,10 +203,9 @@ bool Uplink::receive(OpenSlot& open, std::uint8_t symbols) {
         (symbols < kSymbolsPerSlot && !attempt.section.straddles(symbols)))
       continue;
     const phy::Pusch& pusch = attempt.block.pusch;
-    if (!captures_.empty() && captures_.back().pusch.carrier != pusch.carrier) {
-      end_carrier();
-      if (prbs > phy::kMaxPrbs && radio_.foresees()) return false;
-    }
+    const bool gives_way = prbs > phy::kMaxPrbs && radio_.foresees();
+    if (gives_way || (!captures_.empty() && captures_.back().pusch.carrier != pusch.carrier)) end_carrier();
+    if (gives_way) return false;
     if (!attempt.samples) attempt.samples = context_.arena.buffer(attempt.section.bytes());
     if (!attempt.samples) {
       context_.count(node::Counter::out_of_memory);
