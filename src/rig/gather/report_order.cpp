@@ -18,12 +18,14 @@ void ReportOrder::on_report(NodeId node, const history::Report& report) {
     return;
   }
   const auto later = std::ranges::upper_bound(sent, report.slot, {}, &Sent::slot);
-  if (later != sent.begin()) site.heard = std::max(site.heard, std::prev(later)->latest);
+  if (later == sent.begin()) return;
+  Nanos& heard = site.heard.try_emplace(node, kLongAgo).first->second;
+  heard = std::max(heard, std::prev(later)->latest);
 }
 
-Nanos ReportOrder::floor_of(UserId user) const {
+Nanos ReportOrder::floor_of(NodeId upper, UserId user) const {
   const std::size_t site = user / settings_->users_per_site();
-  return site < sites_.size() ? sites_[site].heard : kLongAgo;
+  return site < sites_.size() && sites_[site].heard.contains(upper) ? sites_[site].heard.at(upper) : kLongAgo;
 }
 
 }  // namespace ranpool::rig

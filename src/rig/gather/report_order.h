@@ -22,7 +22,7 @@ class ReportOrder {
     } else if constexpr (requires { event.t; }) {
       if (node.kind() == NodeKind::kSite) note(node.index(), event.t);
       if constexpr (requires { event.user; }) {
-        if (node.kind() == NodeKind::kUpper) event.t = std::max(event.t, floor_of(event.user));
+        if (node.kind() == NodeKind::kUpper) event.t = std::max(event.t, floor_of(node, event.user));
       }
     }
   }
@@ -36,12 +36,12 @@ class ReportOrder {
     Nanos latest = kLongAgo;  ///< of its events so far
     /// By boot, in the order of slots. A report with no news is left out.
     std::map<std::uint16_t, std::vector<Sent>> sent;
-    Nanos heard = kLongAgo;
+    std::map<NodeId, Nanos> heard;  ///< by each upper node that has had it
   };
 
   void note(int site, Nanos time);
   void on_report(NodeId node, const history::Report& report);
-  Nanos floor_of(UserId user) const;
+  Nanos floor_of(NodeId upper, UserId user) const;
 
   const protocol::Settings* settings_;
   std::vector<Site> sites_;

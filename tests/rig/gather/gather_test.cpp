@@ -120,6 +120,23 @@ TEST_F(GatherTest, ADeliveryIsOrderedByTheReportsThatItFollowed) {
   EXPECT_THAT(report.json["violations"]["one_outcome"]["first"][0].dump(), testing::HasSubstr(R"("seq":1)"));
 }
 
+TEST_F(GatherTest, ADeliveryIsNotOrderedByWhatAnotherUpperNodeHeard) {
+  ReportOrder order(story.scenario.settings);
+  const auto amended = [&](NodeId node, auto event) {
+    order.amend(node, event);
+    return event;
+  };
+  history::Attempt attempt{};
+  attempt.t = millis(50);
+  amended(NodeId::site(0), attempt);
+  for (const NodeId node : {NodeId::site(0), NodeId::upper(0)})
+    amended(node, history::Report(NodeId::site(0), 7, 101));
+  history::Deliver deliver{};
+  deliver.t = millis(10);
+  EXPECT_EQ(amended(NodeId::upper(0), deliver).t, millis(50));
+  EXPECT_EQ(amended(NodeId::upper(1), deliver).t, millis(10));
+}
+
 TEST_F(GatherTest, ASlowDiskMayHaveLostAllUntilTheRestartIfNobodyOutlivedItsHost) {
   const NodeId upper = NodeId::upper(0);
   story.node(upper).set_last_act(slot_start(100) + ahead[upper]);
