@@ -196,8 +196,8 @@ class UpperFailover(FaultTest):
         log.write_bytes(bytes(8) + whole[8:])
         pool.etcd.start()
         pool.expect("both decline", lambda: all(one.metric("sites_declined") == 1 for one in others))
+        pool.expect("both log the cause", lambda: all(f"{log} is damaged" in one.log() for one in others))
         for upper, site in zip(others, pool.sites[1:], strict=True):
-            self.assertIn(f"{log} is damaged", upper.log())
             expect_served_by(pool, upper, site)
         log.write_bytes(whole)
         pool.start(first)
