@@ -12,6 +12,8 @@ constexpr double kMostDownlink = 0.8;
 constexpr double kSurgingDownlink = 0.3;
 // The share of the time for noticing a crash that a downlink with tokens may take.
 constexpr double kLent = 0.5;
+// A slot's head start is shorter by this many times the uplink work of the two slots before it.
+constexpr double kCrowding = 2;
 // The share of the window that one block may take.
 constexpr double kLargestBlock = 0.55;
 
@@ -107,7 +109,9 @@ Ledger::Both Ledger::left_by(Slot slot) const {
   for (Slot at = present_; at < std::min(slot, present_ + accounts_.pages.size()); ++at) {
     const Both more = demand(at, page(at).uplink.get(at));
     const Both done = supply(at, kSlotTime);
-    const double least = -std::max(done.usual, 0.0) * real(window_.early) / kSlotTime;
+    // Behind other slots' samples the shards are idle for less time than the sum of the cores says.
+    const double before = real(page(at).uplink.get(at) + page(at - 1).uplink.get(at - 1));
+    const double least = -std::max(done.usual - kCrowding * before, 0.0) * real(window_.early) / kSlotTime;
     left = {std::max(left.usual + more.usual - done.usual, least),
             std::max(left.crash + more.crash - done.crash, least)};
   }
