@@ -7,10 +7,9 @@
 namespace ranpool::cores {
 namespace {
 
-// Samples arrive through the slot before their last one does.
-constexpr double kEarlySlots = 0.9;
-// With a short deadline the last samples decide, so the head start is at most this share of the window.
-constexpr double kMostEarly = 0.4;
+// Samples arrive through the slot before their last one does. With a short deadline the last samples decide,
+// so that head start is at most this share of the window.
+constexpr double kMostEarly = 0.5;
 // The share of the window that is booked. The rest is for the poll loops' rounds.
 constexpr double kWindowUse = 0.92;
 // The most of it that is kept for noticing a crash.
@@ -49,7 +48,7 @@ void Cores::tick(Nanos now, Slot present, const Measurements& measured, Nanos la
   if (takeover_slots_ > 0 && --takeover_slots_ == 0) on_takeover(lost_, false);
 
   const Nanos whole = part(std::max(host_.window - lag, host_.window / 2), kWindowUse);
-  const Ledger::Window window{std::min(part(kSlotTime, kEarlySlots), part(whole, kMostEarly)),
+  const Ledger::Window window{std::min(kSlotTime, part(whole, kMostEarly)),
                               whole - std::min(host_.silence, part(whole, kMostSilence)), whole};
   // Packets count from the slot's first sample.
   const Nanos burst = kSlotTime + part(window.usual, kPacketsShare);

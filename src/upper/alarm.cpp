@@ -86,6 +86,10 @@ bool Alarm::judge(const Census::Answers& answers) {
   wants_freed_ = false;
   if (ledger_.is_blank()) {
     for (const auto& [name, lowest] : answers.lowest) places_.on_held(name.first, name.second);
+    // A site that has been removed will never name those whose blocks are all freed.
+    if (boots_.members().of(NodeId::site(ledger_.site())).is_out) {
+      for (const protocol::CopyId& copy : answers.freed) places_.on_held(copy.user, generation_of(copy.seq));
+    }
   }
   for (const protocol::CopyId& copy : answers.freed) judge_freed(copy);
   protocol::Spread harmed(context_.settings);
