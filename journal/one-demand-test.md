@@ -39,8 +39,7 @@ Close calls were played live by themselves, once, in a surge with a crash on UDP
 | The same for `capacity.yaml` with DDDSU | | 83% |
 
 So it breaks promise 5 more often than 0.6.0, where the aim was no more often. Four of the six have TDD. One of those has no crash, and overflows the switch's queue (seed 5100657).
-[A patch](paths/no_head_start.patch) for e350a10d gives a slot no head start behind another's samples. With it 1 of those 700 broke, with as many blocks delivered, but they had prompted it, and two of the five held at that commit anyway.
-It is not applied, since a standby then takes no offer in the `SlowCores` tests, and two more unit tests fail. That was not traced.
+That led to [a wider margin](#a-wider-margin). The figures of this section are from before it.
 
 The aim for the last two rows was 85%. At 44 sites of `field.yaml`, the servers refused almost only in the run's first uplink slot. Its samples are fully stretched, since no load has been seen, and the whole stretch comes off the window.
 
@@ -58,6 +57,25 @@ Live, on `busy-hour.yaml`, by turns, in runs of 1.5 s on one or two seeds. The h
 The pool's own late slots were at most 0.01% in both. But more slots were late where the rig was late too: a median of 2.8% against 1.7. All ten runs now passed the 1% of those that promise 5 allows, and five of nine did in 0.6.0. A fuller window absorbs less of a site's delay.
 On four two-core servers at 10, 12 and 16 carriers a core, it delivered 9.5, 9.0 and 5.4 Mbit/s a carrier against 9.9, 8.0 and 4.5, and blanked 3.7 to 6.3% against 3.0 to 5.3. Both versions broke promise 5 in a surge with a crash on that host.
 On a quiet host of that kind, a draft delivered 14.6 at four a core, with the cores 52% busy, where `policy: fifo` collapsed to 7.5. 0.6.0 was not played beside it.
+
+## A wider margin
+
+Thirteen schedules that had been late at some commit were played with each constant changed. Nearly all have servers of one to three cores, or a small MTU, on UDP. Ten of them were late at the start.
+*Crowding* shortens a slot's head start by twice the uplink work of the two slots before it.
+
+| change | late, of 13 |
+| --- | --- |
+| A head start of 200 us; none | 9; 5 |
+| A shard's packets get 25% of the window, and not 45 | 8 |
+| 80% of the window is booked, and not 92 | 6 |
+| Crowding | 7 |
+| With it: 65% of a shard's core; no loan to the downlink; close calls from 65% of the window | 4; 4; 7 |
+| With it: 90% of the cores, and not 94 | 3 |
+| With it: 86% of the cores | 0 |
+| The same, with a head start of 500 us and up to half of the window | 0 |
+
+So the host's rate was what was too hopeful, more than any one window. Why it is was not traced. With 86% alone, `sim-admit-tdd-cores` refused 2.5% where 1 is allowed. The longer head start took that to 0.6%, so that case is tuned to.
+With crowding and 86%, 1 of 1,000 fresh surges was late (`--seed 9210000`), against 6 of 1,000 others before (`--seed 9200000`).
 
 ## What failed
 

@@ -49,7 +49,7 @@ At true time a surge with a crash still breaks it in most plays on the default t
 
 The figures above are from before [the cores' test was rewritten](../one-demand-test.md). `cases.sim-admit-crash-as-downlink-surges` now holds on its 15 seeds, but 6 of 1,700 drawn surges break the promise, against 1 in 0.6.0.
 
-**Test.** `cases.sim-admit-crash-in-surge-of-large-sites`, which is marked as open.
+**Test.** `cases.sim-admit-crash-in-tdd-surge-both-ways`, which is marked as open.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
 On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.

@@ -9,6 +9,5 @@ Code that was built, measured and left out. The files here are not compiled.
 | `pool.tasks: block` | commit fe01d04 | [code-block parallelism](../code-block-parallelism.md) |
 | One core decides a host's contended requests in order | `ordered_excess.patch` | [admission without a lock](../trunk-admission.md) |
 | Admission under one lock | commit 499b5e6 | the same |
-| No head start behind another slot's samples | `no_head_start.patch` | [one test for the cores](../one-demand-test.md) |
 
 `slot_path.patch`, `faster_receiver.patch` and `tdd_admission.patch` are [speed work that did not land](../speed-left-out.md). They apply to the commit "Prove by views, run on through clock steps, and infer nothing from sheets".
