@@ -237,4 +237,5 @@ A model that wrote none of these changes judged those from b7fc2061 to 4ef5cdb9,
 | `shared_storage: false` in two cases, four stored schedules and one test of verdicts | As strict: it keeps what they played |
 | `sim-admit-crash-as-downlink-surges`, and the schedules of L136 and H92 | Stricter: they must now pass |
 | The tests of captures and framing | As strict for the uplink. The downlink left O-RAN's planes, and the test of sequence numbers through a crash no longer sees it |
+| `sizing.Trials.NameTheMtuAndTheOneSiteThatNoSizeHelps` | As strict. Its large site has nine carriers for three, since [readers](readers.md) carry three. The assertions are the same |
 | The rest | They follow changed interfaces, and are as strict |

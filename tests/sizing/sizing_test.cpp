@@ -284,7 +284,9 @@ TEST(Trials, NameTheMtuAndTheOneSiteThatNoSizeHelps) {
     EXPECT_GT(trial.strain(), 1);
     return hidden_limits(scenario, size, 1, trial);
   };
-  const std::string sheet = "cells=\"site,ul_prb_util\\nQuiet,1%\\nMall,30%\\nMall,30%\\nMall,30%\\n\"";
+  std::string sheet = R"(cells="site,ul_prb_util\nQuiet,1%\n)";
+  for (int carrier = 0; carrier < 9; ++carrier) sheet += R"(Mall,30%\n)";
+  sheet += '"';
   EXPECT_THAT(limits({3, 16, 1000, 400, 400}, {sheet, "fronthaul={mtu: 1500, compression: 9}"}),
               testing::ElementsAre(HasSubstr("The MTU is a limit"), HasSubstr("One site is a limit: Mall")));
   EXPECT_THAT(limits({3, 1, 1000, 400, 400}, {"sites=60", "carrier.prbs=51", "traffic.site_skew=0"}),

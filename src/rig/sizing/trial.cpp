@@ -270,7 +270,7 @@ std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& siz
   if (alone && *alone > 1 && (!failed.sound || *alone >= failed.strain() / 2)) {
     limits.push_back(fmt::format(
         "One site is a limit: {} is not held even with these servers to itself, since it is served by two of "
-        "them, and its packets by one core. Give its carriers to several radio units.",
+        "them, and on each its packets all pass through one core. Give its carriers to several radio units.",
         scenario.site_name(failed.worst_site)));
   }
   return limits;
