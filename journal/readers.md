@@ -41,6 +41,8 @@ These are from before the last change below.
 ## What was changed on the way
 
 - Bursts were first handed in strictly in order. A stalled reader would then have made its shard deaf while it still took turns, so no partner would have covered it.
+- A burst that a reader was still verifying first counted as read. A later burst could overtake it, and a live peer whose batch it held was then suspected: 5 suspicions in ten floods, where the test allows 3.
+  The first guess, that readers kept the heartbeats from a core, was wrong: in 4 of the 5 the batch had arrived 50 us or more before. A stalled reader now shows as a lagging shard, whose server asks for heartbeats of their own.
 - Readers first had DPDK frames of their own. They now count among the 1,024 that a queue lends, so a server needs no more huge pages.
 - Reads first came before jobs. A seed of `sim-admit-crash-as-downlink-surges` was then late, though on 76 fresh seeds 1 was, against 2 without readers. A busy host gains nothing from moving samples
   between caches, so only a core with no job now reads. That the case holds again is probably chance.

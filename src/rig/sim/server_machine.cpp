@@ -233,9 +233,8 @@ void ServerMachine::Part::submit(node::Job& job) {
 
 Nanos ServerMachine::Part::unread_time() const {
   Nanos oldest = socket.empty() ? machine.now() : socket.oldest();
-  for (int reader = 0; reader < node::Readers::kCount; ++reader) {
-    if (!readers[reader].burst.empty() && machine.scheduler_->readers(index).has_finished(reader))
-      oldest = std::min(oldest, readers[reader].burst.front().at);
+  for (const Reader& reader : readers) {
+    if (!reader.burst.empty()) oldest = std::min(oldest, reader.burst.front().at);
   }
   return machine.now() - oldest;
 }
