@@ -1,0 +1,20 @@
+# T215: after a rack's loss, two-core servers refuse a load that 0.6.0 carried
+
+**Status:** open
+
+**Found by** a fault test. A model traced it. All figures are simulated.
+
+**How it shows.** `size` finds no pool of two-core servers in three racks for six sites with a slow decoder. It tries up to 105 servers, and 0.17 to 24% of PRBs are refused for `cores`. In 0.6.0 that run held on 20.
+
+**Cause.** A lost rack's site may move to a server that already owns one, however many others are idle. The margins for the next crash then leave too little of two cores.
+Refusals go on through the run, so neither the first slots' windows nor the moment of the crash explains them.
+
+**Tried.** Each of these alone let the search's first run hold on 27 servers or fewer. Each weakens the margin for a crash, and none was played against surges.
+
+- Handing out 95% of the cores, for 86%.
+- No allowance for a quiet host's polling, or none for repair after a crash.
+- Not keeping half of a partner's time for its own sites.
+
+Taking the larger of the two allowances, and not their sum, also let that run hold, but `size` still found no answer. Moving such a site to an idle server was not tried.
+
+**Test.** `faults.size_with_racks_and_a_kill_in_a_longer_run`.
