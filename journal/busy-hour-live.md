@@ -1,6 +1,22 @@
 # The busy hour, live
 
+## The problem
+
+The new admission, the credits and the sample windows were built on simulated figures. The aim was four carriers a core on `busy-hour.yaml`, live. It was not met.
+
+## What the runs show
+
+- The new versions carry at most one carrier a core, and 0.6.0 none. At four, they deliver 1.2 to 1.7 times its uplink, and blank under 0.5% of the downlink against 7 to 9%.
+- On real UDP packets neither carries any, and the new versions broke promise 5 in all nine runs. Every such break here has over 1% of slots rig-late; without those, at least 99.94% were on time in every run. A likely cause is that [a radio no longer works ahead](bugs/W175-samples-before-they-exist.md). That was not measured alone.
+- Peak cells are refused for cores while the cores are 10 to 12% busy. The cause was not traced.
+- The operator's sites had 2 to 3% refused before the wider margin and 12 to 21% after. Those were separate machines and seeds, so the margin's own cost is not known.
+- Promises 1 to 4 held in every run that gave a report.
+
+Compare the versions by what they deliver. 0.6.0 counts each repeat of a refusal, and a block that a credit holds back counts once.
+
 ## Every run
+
+Runs last 3 s (the demo 5), on fresh seeds. UDP means `--no-bundles`. [Carried](../docs/performance.md#carriers-a-core) also needs 15 Mbit/s up a carrier, or 9 in the small pool.
 
 Each cell has three runs, in the order of their seeds. They were played by turns at true time on a 32-vCPU AMD EPYC (Zen 3, no AVX-512).
 
@@ -20,3 +36,34 @@ Each cell has three runs, in the order of their seeds. They were played by turns
 | UDP, 1 | new | no, no, no | no, no, no | 14.5, 15.8, 16.5 | 25, 22, 17 | 2.16, 1.75, 0.65 | 84.89, 82.00, 88.84 | 15.11, 18.00, 11.16 | 32, 31, 28 | 158, 156, 142 | 510, 245, 106 |
 | UDP, 2 | 0.6.0 | no, no, no | yes, yes, yes | 11.0, 11.8, 13.0 | 81, 78, 76 | 13.39, 13.66, 13.60 | 99.80, 99.57, 99.77 | 0.20, 0.43, 0.23 | 45, 44, 45 | 113, 110, 111 | 1422, 1266, 1084 |
 | UDP, 2 | new | no, no, no | no, no, no | 10.1, 12.8, 15.2 | 54, 50, 44 | 0.29, 0.51, 0.65 | 97.52, 93.68, 93.41 | 2.48, 6.32, 6.59 | 52, 50, 48 | 131, 126, 121 | 1246, 680, 337 |
+
+### 92bd742a against 0.6.0
+
+This has the faster rig and the wider margin of the cores. The host took 6 to 9 CPU seconds from the first round of each and from the second of 0.6.0, and under 0.5 from the rest. "Small" is `capacity.yaml` on DPDK and 4 servers of 2 cores. At 16, two runs of 0.6.0 ended with status 3, whose cause was not kept.
+
+| transport, carriers a core | version | carried | promise 5 | Mbit/s up a carrier | refused, % | blank, % | on time, % | rig-late, % | cores busy, % | us a carrier-slot | delivery p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| DPDK, 1 | 0.6.0 | no, no, no | no, yes, yes | 17.0, 17.7, 15.8 | 42, 37, 12 | 16.60, 15.51, 5.64 | 97.39, 99.39, 99.73 | 2.61, 0.61, 0.27 | 22, 21, 18 | 112, 104, 89 | 107, 70, 27 |
+| DPDK, 1 | new | no, yes, yes | no, yes, yes | 17.5, 17.8, 15.8 | 21, 1.2, 0 | 1.46, 0.10, 0.07 | 96.42, 99.61, 99.89 | 3.58, 0.39, 0.11 | 25, 20, 15 | 124, 100, 75 | 53, 20, 20 |
+| DPDK, 2 | 0.6.0 | no, no, no | yes, yes, yes | 11.5, 14.6, 15.0 | 79, 69, 63 | 9.47, 10.58, 7.50 | 99.37, 99.79, 99.88 | 0.63, 0.21, 0.12 | 36, 33, 32 | 89, 82, 81 | 1163, 657, 501 |
+| DPDK, 2 | new | no, no, no | no, yes, yes | 15.9, 16.4, 16.2 | 38, 33, 17 | 1.25, 0.15, 0.50 | 98.63, 99.54, 99.34 | 1.37, 0.46, 0.66 | 37, 36, 32 | 91, 91, 79 | 195, 67, 38 |
+| DPDK, 4 | 0.6.0 | no, no, no | no, yes, yes | 6.0, 6.9, 7.4 | 90, 88, 88 | 8.45, 8.00, 7.79 | 97.75, 99.52, 99.92 | 2.25, 0.48, 0.08 | 46, 44, 44 | 57, 55, 55 | 1971, 1830, 1717 |
+| DPDK, 4 | new | no, no, no | yes, yes, yes | 9.9, 8.9, 10.7 | 54, 55, 54 | 0.14, 0.14, 0.18 | 99.66, 99.62, 99.82 | 0.34, 0.38, 0.18 | 47, 47, 47 | 59, 59, 59 | 1109, 1349, 1203 |
+| UDP, 1 | 0.6.0 | no, no, no | no, no, no | 12.3, 8.2, 15.2 | 71, 85, 42 | 12.52, 15.82, 19.04 | 97.95, 97.63, 94.49 | 2.05, 2.37, 5.51 | 29, 31, 28 | 144, 154, 142 | 1383, 1679, 163 |
+| UDP, 1 | new | no, no, no | no, no, no | 12.9, 16.5, 15.7 | 46, 44, 20 | 0.40, 0.30, 0.39 | 96.12, 96.66, 97.19 | 3.88, 3.34, 2.81 | 40, 36, 29 | 202, 182, 144 | 599, 372, 77 |
+| small, 10 | 0.6.0 | no, no, yes | yes, yes, yes | 10.1, 9.7, 10.3 | 6.6, 89, 3.6 | 0.64, 3.30, 0.07 | 99.30, 99.01, 100.00 | 0.70, 0.93, 0 | 54, 74, 56 | 27, 37, 28 | 6.7, 373, 6.4 |
+| small, 10 | new | no, no, yes | yes, yes, yes | 9.4, 10.3, 10.3 | 73, 41, 5.7 | 2.89, 0.27, 0.15 | 99.48, 99.98, 99.97 | 0.49, 0.02, 0.03 | 70, 62, 49 | 35, 31, 25 | 257, 17, 6.4 |
+| small, 16 | 0.6.0 (third) | no | yes | 9.5 | 83 | 0.73 | 100.00 | 0 | 76 | 24 | 332 |
+| small, 16 | new | no, no, no | no, yes, yes | 5.8, 8.5, 9.3 | 86, 79, 69 | 3.29, 0.87, 1.14 | 98.43, 99.93, 99.94 | 1.53, 0.07, 0.05 | 75, 78, 77 | 24, 24, 24 | 1571, 708, 528 |
+
+### Networks that 0.6.0 cannot play
+
+All have 12 pool cores. The operator's six sites are made up, each with one TDD and three FDD carriers, on DPDK with three upper nodes. The peak cells are one site of `peak-cells.yaml` with one upper node, and should get 197 Mbit/s up and 1,544 down. The demo is `demo.yaml`, as `scripts/demo` plays it on 32 cores.
+
+| network | version | held | promise 5 | Mbit/s up a carrier | down | refused, % | blank, % | on time, % | cores busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| operator | a3ce871e | no, no, no | yes, yes, yes | 14.4, 14.4, 13.4 | 123, 122, 127 | 3.2, 2.5, 2.0 | 0.73, 0.59, 0.28 | 99.96, 99.94, 99.96 | 27, 27, 25 |
+| operator | 92bd742a | no, no, no | yes, yes, yes | 13.4, 14.3, 14.1 | 113, 121, 117 | 19, 21, 12 | 0.84, 2.57, 0.96 | 99.95, 99.51, 99.93 | 32, 35, 27 |
+| peak cells | a3ce871e | no, no, no | no, yes, yes | 5.2, 18.0, 18.8 | 1065, 1465, 1488 | 86, 75, 73 | 31, 6.9, 5.8 | 98.39, 99.14, 99.73 | 10, 12, 11 |
+| peak cells | 92bd742a | no, no, no | no, no, yes | 2.1, 10.7, 23.8 | 918, 1334, 1499 | 86, 72, 64 | 42, 16, 3.8 | 98.41, 98.93, 99.43 | 12, 12, 11 |
+| demo | 92bd742a | no, no, yes | yes, yes, yes | 8.4, 9.0, 8.6 | 54, 65, 57 | 6.2, 1.3, 0.03 | 2.16, 0.62, 0.23 | 99.29, 99.95, 99.99 | 32, 25, 18 |
