@@ -260,11 +260,12 @@ TEST_F(RuntimeTest, DatagramsThatAServerKeepsAreNeverOverwritten) {
   Script script;
   std::optional<ServerRuntime> runtime(std::in_place, environment, script.setup(kServer),
                                        ServerCores{1, make_modelled_phy});
-  std::vector<Slice> kept;
+  // Not always the first ones: memory may be lent again after a datagram that had none.
+  std::vector<std::pair<std::uint32_t, Slice>> kept;
   std::atomic<std::uint32_t> heard = 0;
   script.on_datagram = [&](const node::Datagram& datagram, Nanos /*now*/) {
     EXPECT_EQ(test::number_in(datagram.messages), heard);
-    if (datagram.memory != nullptr) kept.push_back({datagram.messages, *datagram.memory});
+    if (datagram.memory != nullptr) kept.emplace_back(heard, Slice{datagram.messages, *datagram.memory});
     ++heard;
   };
   {
@@ -277,8 +278,7 @@ TEST_F(RuntimeTest, DatagramsThatAServerKeepsAreNeverOverwritten) {
   }
   EXPECT_GT(kept.size(), 100U);
   EXPECT_LT(kept.size(), kCount);
-  for (std::size_t number = 0; number < kept.size(); ++number)
-    EXPECT_EQ(test::number_in(kept[number].bytes), number);
+  for (const auto& [number, slice] : kept) EXPECT_EQ(test::number_in(slice.bytes), number);
 }
 
 class StalledCoreTest : public ServerRuntimeTest {};
