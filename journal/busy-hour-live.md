@@ -6,8 +6,9 @@ The new admission, the credits and the sample windows were built on simulated fi
 
 ## What the runs show
 
-- The new versions carry at most one carrier a core, and 0.6.0 none. At four, they deliver 1.2 to 1.7 times its uplink, and blank under 0.5% of the downlink against 7 to 9%.
-- On real UDP packets neither carries any, and the new versions broke promise 5 in all nine runs. Every such break here has over 1% of slots rig-late; without those, at least 99.94% were on time in every run. A likely cause is that [a radio no longer works ahead](bugs/W175-samples-before-they-exist.md). That was not measured alone.
+- 881661f1 carries two carriers a core on DPDK, narrowly, and 0.6.0 none. Three were not played. The two earlier commits carried none and one, on other machines and seeds, so the runs do not say how much of that step is the host's.
+- At four, the two earlier commits deliver 1.2 to 1.7 times the uplink of 0.6.0, and blank under 0.5% of the downlink against 7 to 9%.
+- On real UDP packets neither carries any, and those two commits broke promise 5 in all nine runs. Every such break here has over 1% of slots rig-late; without those, at least 99.94% were on time in every run. A likely cause is that [a radio no longer works ahead](bugs/W175-samples-before-they-exist.md). That was not measured alone.
 - Peak cells are refused for cores while the cores are 10 to 12% busy. The cause was not traced.
 - The operator's sites had 2 to 3% refused before the wider margin and 12 to 21% after. Those were separate machines and seeds, so the margin's own cost is not known.
 - Promises 1 to 4 held in every run that gave a report.
@@ -55,6 +56,17 @@ This has the faster rig and the wider margin of the cores. The host took 6 to 9 
 | small, 10 | new | no, no, yes | yes, yes, yes | 9.4, 10.3, 10.3 | 73, 41, 5.7 | 2.89, 0.27, 0.15 | 99.48, 99.98, 99.97 | 0.49, 0.02, 0.03 | 70, 62, 49 | 35, 31, 25 | 257, 17, 6.4 |
 | small, 16 | 0.6.0 (third) | no | yes | 9.5 | 83 | 0.73 | 100.00 | 0 | 76 | 24 | 332 |
 | small, 16 | new | no, no, no | no, yes, yes | 5.8, 8.5, 9.3 | 86, 79, 69 | 3.29, 0.87, 1.14 | 98.43, 99.93, 99.94 | 1.53, 0.07, 0.05 | 75, 78, 77 | 24, 24, 24 | 1571, 708, 528 |
+
+### 881661f1 against 0.6.0
+
+This gives TDD its head start back. The host was quiet. One run was held: the first of the new version at one carrier a core.
+
+| transport, carriers a core | version | carried | promise 5 | Mbit/s up a carrier | refused, % | blank, % | on time, % | rig-late, % | cores busy, % | us a carrier-slot | delivery p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| DPDK, 1 | 0.6.0 | no, no, no | yes, yes, yes | 16.8, 17.9, 18.2 | 8.2, 8.0, 6.8 | 2.38, 3.43, 2.44 | 99.92, 99.64, 99.90 | 0.08, 0.36, 0.10 | 17, 16, 16 | 83, 79, 78 | 25, 32, 27 |
+| DPDK, 1 | new | yes, yes, yes | yes, yes, yes | 16.8, 17.9, 18.2 | 0, 2.0, 0.61 | 0.08, 0.09, 0.15 | 99.85, 99.78, 99.74 | 0.15, 0.22, 0.26 | 16, 19, 17 | 80, 96, 83 | 21, 27, 23 |
+| DPDK, 2 | 0.6.0 | no, no, no | yes, yes, yes | 17.2, 15.8, 16.4 | 49, 51, 63 | 9.16, 8.40, 14.33 | 99.64, 99.80, 99.89 | 0.36, 0.20, 0.11 | 31, 30, 32 | 76, 75, 81 | 132, 222, 613 |
+| DPDK, 2 | new | yes, yes, yes | yes, yes, yes | 17.5, 16.3, 17.5 | 10.5, 11.6, 2.0 | 0.15, 0.39, 0.11 | 99.60, 99.31, 99.88 | 0.40, 0.69, 0.12 | 32, 31, 30 | 81, 78, 74 | 27, 29.7, 23 |
 
 ### Networks that 0.6.0 cannot play
 
