@@ -63,5 +63,20 @@ So on that host close calls keep the window short. The gain is 3 to 27% on DPDK,
 
 ## What is left
 
-With the cores' rewrite, 6 of 1,300 drawn surges under `DDDSU` break promise 5, each by 1 to 8 slots of a server that crashed. 0.6.0 keeps it on those six seeds. Five are short of cores, and one of those never stretches. Seed 51780043 is short of link. None was traced.
+With the cores' rewrite, 6 of 1,300 drawn surges under `DDDSU` broke promise 5, and 0.6.0 keeps it on those six seeds. Of 700 fresh ones from seed 62100000, 7 broke it, two of them with no crash. 0.6.0 was not played on those.
+The crash and the stretch were blamed first. A model then traced the six in the simulator: only two were stretched in the slots that it looked at, and five miss in a slot that no crash falls in.
+
+| seed | late slot | its window | what the trace shows |
+| --- | --- | --- | --- |
+| 51760020 | 29, 34 and 74; the crash is in 29's last 350 us | plain | In slot 74 a host has 2,788 us booked against a limit of 1,883, and 1,504 of that are packets |
+| 51760309 | 49, before the crash; also 54 and 59 | plain | All five servers miss. Hosts have up to 3,411 us against 2,894, and 350 to 650 us of downlink beside it where the forecast is 0 |
+| 51760278 | 69, 15 ms after the server is back | plain | One core has three blocks of about 245 us, of which at least two had starved and so pass the margin |
+| 51780056 | 14, before the crash | ends at 1,143 us | A host has 7,288 us against 5,271, and 5,047 of that are packets |
+| 51780043 | 49, 4 ms after the crash | ends at 1,000 us | The cores are a third booked. Four blocks of one server miss, for a cause that was not found |
+| 51780165 | 19, as the server crashes | plain | Blocks take up to 731 us on four cores, and two miss |
+
+The booked figures are from a host's last look at the slot, and include estimates of its partners' packets that may fall later. The likely cause in the first, second and fourth rows is that a host fills its window before its partners' packets are booked, which it cannot refuse. No mend of that was tried. All of these figures are from before 92bd742a, which books less of the cores.
+
+The bystander that was 7% blank beside a surge of the downlink lost nothing to the cores. Of all bystanders' 88,953 requests, the servers refused 14, all for the link. For ten slots in a row no request of that site reached their admission, which points to the endpoint's bound on what is handed in.
+
 The link's half of admission grew, and nothing in the dealers or the governor was deleted.
