@@ -17,4 +17,7 @@ Refusals go on through the run, so neither the first slots' windows nor the mome
 
 Taking the larger of the two allowances, and not their sum, also let that run hold, but `size` still found no answer. Moving such a site to an idle server was not tried.
 
-**Test.** `faults.size_with_racks_and_a_kill_in_a_longer_run`.
+Counting the 14% of the cores that is never handed out towards a quiet host's allowance, for 0.45 cores in all, does pass the test. The three of 1,000 fresh surges that were then late are late without it too.
+It is left out because `server.OneHost.ShardsThatBookAtOnceShareOneLedger` then books 8% more than it allows, and `sim-admit-tdd-cores` refuses 1.06% where 1 is allowed. That case refuses from 0 to 1.4% on other seeds, with the change or without.
+
+**Test.** `faults.size_with_racks_and_a_kill_in_a_longer_run` is marked.
