@@ -76,6 +76,8 @@ Thirteen schedules that had been late at some commit were played with each const
 
 So the host's rate was what was too hopeful, more than any one window. Why it is was not traced. With 86% alone, `sim-admit-tdd-cores` refused 2.5% where 1 is allowed. The longer head start took that to 0.6%, so that case is tuned to.
 With crowding and 86%, 1 of 1,000 fresh surges was late (`--seed 9210000`), against 6 of 1,000 others before (`--seed 9200000`).
+With the longer head start too, 2 of 1,000 more were late (`--seed 9230000 --mixed 0`). 0.6.0 was late in 2 others of those, and delivered 5% more blocks. Bytes were not compared, and data that waits for a credit merges into fewer blocks.
+TDD is still worse: of 7 late surges among 700 with DDDSU, 5 stay late with the wider margin.
 
 ## What failed
 

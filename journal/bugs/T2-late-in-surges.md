@@ -47,7 +47,7 @@ None of the runs of the last three rows broke the promise. Neither version was p
 
 At true time a surge with a crash still breaks it in most plays on the default transport: see [the costs](../true-time-costs.md).
 
-The figures above are from before [the cores' test was rewritten](../one-demand-test.md). `cases.sim-admit-crash-as-downlink-surges` now holds on its 15 seeds, but 6 of 1,700 drawn surges break the promise, against 1 in 0.6.0.
+The figures above are from before [the cores' test was rewritten](../one-demand-test.md). `cases.sim-admit-crash-as-downlink-surges` now holds on its 15 seeds, but [some drawn surges](../one-demand-test.md#a-wider-margin) still break the promise.
 
 **Test.** `cases.sim-admit-crash-in-tdd-surge-both-ways`, which is marked as open.
 
