@@ -79,6 +79,8 @@ With crowding and 86%, 1 of 1,000 fresh surges was late (`--seed 9210000`), agai
 With the longer head start too, 2 of 1,000 more were late (`--seed 9230000 --mixed 0`). 0.6.0 was late in 2 others of those, and delivered 5% more blocks. Bytes were not compared, and data that waits for a credit merges into fewer blocks.
 TDD is still worse: of 7 late surges among 700 with DDDSU, 5 stay late with the wider margin.
 
+The margin came on top of a quiet host's 0.4 cores, so one-core servers refused 42% in `sim-upper-away-while-users-leave`, which failed. That allowance is now at most 31% of the cores, which leaves such a host about what it had, and 17% refused. The searches above were before this.
+
 ## What failed
 
 - Taking a partner to leave as much here as this host leaves it, in place of the bound of half its time, carried 4% less in 81 surges and was no safer.

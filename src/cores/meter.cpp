@@ -16,6 +16,8 @@ constexpr Nanos kUsualWait = micros(90);
 // Heartbeats and polling grow by up to this many cores, and this many times, when a quiet host gets work.
 constexpr double kWakingCores = 0.4;
 constexpr double kWakingGrowth = 4;
+// No more than this share of the cores is kept for that, or a host of one would have under half to hand out.
+constexpr double kMostWaking = 0.31;
 // After a crash, repair and new partners can double what is unbooked, by up to this many cores.
 constexpr double kCrashCores = 0.2;
 // A result beyond this share of its window shows a host that stalls, or estimates that are wrong.
@@ -62,7 +64,8 @@ void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos r
   double unbooked = real(books_.unbooked.load(kRelaxed)) / kSlotTime + heartbeats_.cores;
   busy_cores_ += (scale() * real(all) / kSlotTime - busy_cores_) / kLoadSlots;
   // A quiet host has yet to show what its polling costs when it has work.
-  unbooked += std::max(std::min(kWakingCores, kWakingGrowth * unbooked) - busy_cores_, 0.0);
+  const double waking = std::min({kWakingCores, kMostWaking * cores_, kWakingGrowth * unbooked});
+  unbooked += std::max(waking - busy_cores_, 0.0);
   host_rate_ = rate_of(kHostUse * cores_, unbooked);
   crash_rate_ =
       std::max(rate_of(kHostUse * cores_, unbooked + std::clamp(unbooked, 0.0, kCrashCores)), host_rate_ / 2);
