@@ -162,7 +162,10 @@ void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_ba
   ended.has_long_rounds.store(ended.length > kLongRound, kRelaxed);
   const Nanos soonest = started + (is_shard(part) ? interval : kHeartbeatPatience);
   ended.due = has_backlog ? now : std::clamp(wake, soonest, kNever - kSlotTime);
-  if (ended.readers.oldest()) lower_due(ended, started + kShortestInterval);
+  // Another core may have the round by now, so Readers::oldest would race with a new claim.
+  for (int reader = 0; reader < Readers::kCount; ++reader) {
+    if (ended.readers.has_finished(reader)) lower_due(ended, started + kShortestInterval);
+  }
   if (ended.hurried) lower_due(ended, kLongAgo);
 }
 
