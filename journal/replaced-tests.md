@@ -240,3 +240,5 @@ A model that wrote none of these changes judged those from b7fc2061 to 4ef5cdb9,
 | `sizing.Trials.NameTheMtuAndTheOneSiteThatNoSizeHelps` | As strict. Its large site has nine carriers for three, since [readers](readers.md) carry three. The assertions are the same |
 | `RuntimeTest.DatagramsThatAServerKeepsAreNeverOverwritten` | Each kept datagram must still hold its own number. It no longer asks that the kept ones are the first ones, which failed in 14 of 40 runs on a loaded host |
 | The rest | They follow changed interfaces, and are as strict |
+
+`ServerRuntimeTest.WhatOtherCoresReadIsVerifiedAndHandedInOnce` now takes 20 ms for each datagram, and not 200 us. Under a sanitizer its sender was the slower, so other cores seldom had a queue to read. Its assertions are unchanged. No second model has checked this.

@@ -223,7 +223,8 @@ TEST_P(ServerRuntimeTest, WhatOtherCoresReadIsVerifiedAndHandedInOnce) {
     numbers.push_back(test::number_in(messages));
     if (datagram.memory != nullptr)
       kept.emplace_back(Slice{messages, *datagram.memory}, Buffer(messages.begin(), messages.end()));
-    sleep_for(micros(200));
+    // Longer than sending takes under a sanitizer, or no queue would form for other cores to read.
+    sleep_for(millis(20));
     has_heard = true;
     ++heard;
   };
