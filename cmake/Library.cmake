@@ -55,6 +55,7 @@ endforeach()
 # What the examples link to when they are built here, for the compiler's warnings and for lint.
 add_library(ranpool_as_installed INTERFACE)
 add_library(ranpool::ranpool ALIAS ranpool_as_installed)
+add_library(ranpool::du ALIAS ranpool_as_installed)
 target_include_directories(ranpool_as_installed SYSTEM INTERFACE ${staged}/include)
 target_link_libraries(ranpool_as_installed INTERFACE ranpool_archive ${RANPOOL_SYSTEM_LIBRARIES})
 
