@@ -17,6 +17,16 @@ is that Debian has a second implementation of the same function that uses 512-bi
 check from about 8% of such a server to under 3%, by the table. That library is x86 only, so OpenSSL's stays as the
 portable one, and a test holds both to the same tags at every length up to 1,200 bytes and a spread beyond.
 
+**Without AVX-512** that library multiplies 128 bits at a time, and the check took up to 17% of a server. Zen 3 and Intel's processors without AVX-512 can multiply 256, so `avx2_gmac.cpp` does, with three
+multiplications a vector and one reduction in 512 bytes. Median nanoseconds for one warm tag, by turns in one process on a loaded Emerald Rapids virtual machine. No Zen 3 was at hand.
+
+| bytes | 101 | 500 | 1,470 | 8,950 |
+| --- | --- | --- | --- | --- |
+| the library, held to AVX2 | 72 | 124 | 269 | 1,307 |
+| **our own, at 256 bits** | 52 | 84 | 159 | 582 |
+| the library, with AVX-512 | 61 | 76 | 118 | 422 |
+| our own, at 512 bits: a draw, so it was dropped | 54 | 70 | 116 | 445 |
+
 **Nonces.** A repeated nonce gives away GMAC's key. NIST SP 800-38D (8.3) allows a key 2^32 uses unless its IVs are deterministic and of 96 bits, and Kestrel's
 office key passes that within an hour.
 

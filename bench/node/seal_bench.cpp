@@ -22,6 +22,7 @@ void measure(benchmark::State& state, Mac mac) {
 
 void gmac(benchmark::State& state, decltype(&make_gmac) make) {
   const std::unique_ptr<Gmac> mac = make(random_key());
+  if (!mac) return state.SkipWithError("not on this processor");
   measure(state, [&](Bytes data) { return mac->tag(data.first<12>(), data); });
 }
 
@@ -86,6 +87,7 @@ void seal(benchmark::State& state) {
 void sizes(benchmark::internal::Benchmark* bench) { bench->Arg(100)->Arg(500)->Arg(1500)->Arg(9000); }
 
 BENCHMARK_CAPTURE(gmac, fastest, make_gmac)->Apply(sizes);
+BENCHMARK_CAPTURE(gmac, avx2, make_avx2_gmac)->Apply(sizes);
 BENCHMARK_CAPTURE(gmac, openssl, make_openssl_gmac)->Apply(sizes);
 BENCHMARK(gmac_evp)->Apply(sizes);
 BENCHMARK(poly1305)->Apply(sizes);

@@ -87,16 +87,32 @@ class MultiBufferGmac final : public Gmac {
 };
 #endif
 
+bool has_avx512() {
+#if defined(__x86_64__)
+  return __builtin_cpu_supports("avx512f");
+#else
+  return false;
+#endif
+}
+
 }  // namespace
 
 std::unique_ptr<Gmac> make_openssl_gmac(const Key& key) { return std::make_unique<OpenSslGmac>(key); }
 
-std::unique_ptr<Gmac> make_gmac(const Key& key) {
+std::unique_ptr<Gmac> make_multi_buffer_gmac([[maybe_unused]] const Key& key) {
 #ifdef RANPOOL_IPSEC_MB
   if (const IMB_MGR* library = multi_buffer_library())
     return std::make_unique<MultiBufferGmac>(*library, key);
 #endif
-  return make_openssl_gmac(key);
+  return nullptr;
+}
+
+std::unique_ptr<Gmac> make_gmac(const Key& key) {
+  std::unique_ptr<Gmac> gmac = has_avx512() ? make_multi_buffer_gmac(key) : nullptr;
+  // Without AVX-512 both libraries multiply only 128 bits at a time, as Debian 12 has them.
+  if (!gmac) gmac = make_avx2_gmac(key);
+  if (!gmac) gmac = make_multi_buffer_gmac(key);
+  return gmac ? std::move(gmac) : make_openssl_gmac(key);
 }
 
 }  // namespace ranpool::node

@@ -19,9 +19,13 @@ class Gmac {
   virtual Tag tag(Nonce nonce, Bytes data) = 0;
 };
 
-/// By Intel's Multi-Buffer Crypto library where the build and the CPU have it, since that multiplies 512 bits
-/// at a time and OpenSSL 3.0 does 128. Tags are the same either way.
+/// The fastest of those below on this processor. Their tags are the same.
 std::unique_ptr<Gmac> make_gmac(const Key& key);
+
+/// Null unless the processor has AVX2 and VPCLMULQDQ.
+std::unique_ptr<Gmac> make_avx2_gmac(const Key& key);
+/// Null in a build without Intel's Multi-Buffer Crypto library, or on a processor without AES-NI.
+std::unique_ptr<Gmac> make_multi_buffer_gmac(const Key& key);
 std::unique_ptr<Gmac> make_openssl_gmac(const Key& key);
 
 }  // namespace ranpool::node
