@@ -47,3 +47,9 @@ and later code 0 to 65. So CTest holds them to promises 1 to 4, and prints a mis
 
 On 32 cores of a virtual Xeon, in a fresh clone with most objects and lint results cached, the full run passed in 13 minutes 2 seconds. With nearly cold caches and a load of over 100 from other work it took 27 minutes, and 34,500 s of CPU. That alone is 18 minutes of 32 cores, so a cold run cannot be under 18.
 The sanitized tests take 8,900 s of CPU, and the live tests 4 minutes after them. They are the next to look at.
+
+## The fault tests get a phase of their own
+
+They first ran beside the builds, at a higher priority. One CI run then failed among them, and the end of its log did not name the test. Played again beside a cold CI and other builds, at a load average of 150, five of 420 failed. Two sizings passed their 270 s. In three live pools, the nodes counted hundreds to thousands of stalls, and most attempts missed their deadlines. None of the five lost a block. At a load of 110 all passed. So the test that failed in CI is not known, and starvation is a guess.
+
+No test was changed. The fault tests now wait for the builds, and the summary names each test that failed.
