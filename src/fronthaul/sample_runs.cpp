@@ -39,18 +39,41 @@ bool SampleRuns::add(const SampleRun& run, Slice messages) {
   return true;
 }
 
+// A run has no gaps, so each message's headers are known but for its length, and need only be compared.
 bool SampleRuns::copy_run(const Run& run, Slot slot, std::uint8_t* symbols) const {
-  int next = run.first;
-  const auto copy = [&](const Piece& piece) {
-    if (piece.place_in(section_) != next) return false;
-    copy_bytes(piece.data, symbols + next * section_.prb_bytes());
-    next += piece.part.prbs;
-    return true;
-  };
+  // A local, since a store of bytes could change a member and it would be loaded again.
+  const Section section = section_;
+  const std::uint32_t timing = PlaneHeader::timing_of(section.first_tick(slot), 0);
+  const std::size_t prb_bytes = section.prb_bytes();
+  int place = run.first;
+  int prb = place % section.prbs;
+  int symbol = section.first_symbol + place / section.prbs % section.symbols;
+  int antenna = place / section.prbs / section.symbols;
   const bool good = for_each_message(run.messages.bytes, [&](std::uint8_t type, Bytes payload) {
-    return type == kIqData && for_each_piece(payload, section_.first_tick(slot), copy);
+    WireReader reader(payload);
+    PlaneHeader plane;
+    SectionHeader header;
+    CompressionHeader compression;
+    if (type != kIqData || !reader.get(plane, header, compression)) return false;
+    const auto [first_prb, prbs] = header.range(section.prbs);
+    if (plane.eaxc != PlaneHeader::eaxc_of(section.eaxc, antenna) || plane.timing != (timing | symbol) ||
+        header.id() != section.id_at(prb) || header.skips() || first_prb != section.first_prb + prb ||
+        compression.byte != CompressionHeader::of(section.width).byte || prb + prbs > section.prbs ||
+        place + prbs > run.end || reader.rest().size() != prbs * prb_bytes) {
+      return false;
+    }
+    copy_bytes(reader.rest(), symbols + place * prb_bytes);
+    place += prbs;
+    prb += prbs;
+    if (prb < section.prbs) return true;
+    prb = 0;
+    if (++symbol == section.end_symbol()) {
+      symbol = section.first_symbol;
+      ++antenna;
+    }
+    return true;
   });
-  return good && next == run.end;
+  return good && place == run.end;
 }
 
 void SampleRuns::fetch() const {

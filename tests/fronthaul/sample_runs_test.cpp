@@ -168,5 +168,20 @@ TEST_F(Runs, GiveSilenceIfTheMessagesAreNotWhatTheyClaim) {
   EXPECT_FALSE(read(boastful));
 }
 
+TEST_F(Runs, GiveSilenceIfAnyBitThatPlacesTheSamplesIsWrong) {
+  const std::vector<Cut> cuts = cut(9000);
+  // The type, size, eAxC, timing, section header and udCompHdr.
+  for (const int byte : {1, 2, 3, 4, 5, 8, 9, 10, 11, 12, 13, 14, 15, 16}) {
+    for (int bit = 0; bit < 8; ++bit) {
+      std::vector<Cut> damaged = cuts;
+      damaged[1].messages[byte] ^= 1 << bit;
+      SampleRuns runs(arena, section, 9000);
+      for (const Cut& one : damaged) add(runs, one);
+      ASSERT_TRUE(runs.whole());
+      EXPECT_FALSE(read(runs)) << "byte " << byte << ", bit " << bit;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ranpool::fronthaul
