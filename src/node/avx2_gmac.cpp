@@ -3,6 +3,8 @@
 #if defined(__x86_64__)
 #include <immintrin.h>
 
+#include "base/prefetch.h"
+
 #define RANPOOL_GMAC_TARGET [[gnu::target("aes,pclmul,avx2,vpclmulqdq")]]
 
 namespace ranpool::node {
@@ -14,6 +16,8 @@ constexpr std::size_t kLanes = sizeof(Vector) / kBlockBytes;
 constexpr std::size_t kStrideBytes = 512;
 /// The block of lengths takes one more than a stride has. A whole vector more keeps strides aligned.
 constexpr std::size_t kPowers = kStrideBytes / kBlockBytes + kLanes;
+/// What a card has just written is not in this core's cache.
+constexpr std::size_t kAheadBytes = 2048;
 constexpr int kRounds = 10;
 
 /// Of Karatsuba's three products.
@@ -92,8 +96,10 @@ class Avx2Gmac final : public Gmac {
     const __m128i mask = encrypt(counter | _mm_set_epi32(0x0100'0000, 0, 0, 0));
     const __m128i lengths = _mm_set_epi64x(static_cast<std::int64_t>(8 * data.size()), 0);
 
+    prefetch(data.first(std::min(data.size(), kAheadBytes)));
     Vector carried{};
     for (; data.size() > kStrideBytes; data = data.subspan(kStrideBytes)) {
+      if (data.size() >= kAheadBytes + kStrideBytes) prefetch(data.subspan(kAheadBytes, kStrideBytes));
       Sum sum;
       // The first vector last, since it waits for the stride before.
 #pragma GCC unroll 16
