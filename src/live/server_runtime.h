@@ -71,8 +71,8 @@ class ServerRuntime {
   void work(int core, const std::atomic<bool>& stop);
   void round(int core, int index, Nanos start);
   /// Hands in what the part's readers have, or else what its queue has. False if there was nothing.
-  bool read(int index, Nanos start);
-  bool read_queue(int index, Nanos start);
+  bool read(int index, Nanos start, Nanos asked);
+  bool read_queue(int index, Nanos start, Nanos asked);
   /// `reader` is the one that took it, if any did.
   void hand_in(int index, const Haul& haul, const Reader* reader);
   bool must_end_read(int index, Nanos start) const;
