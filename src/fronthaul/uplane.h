@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/arena.h"
 #include "fronthaul/ecpri.h"
 #include "fronthaul/section.h"
@@ -76,24 +74,11 @@ class UplaneWriter {
 
 /// Some PRBs of one symbol of one section.
 struct Piece {
-  /// Where it starts in `section`, as SampleRun::first counts. Nothing if it is no part of that.
-  std::optional<int> place_in(const Section& section) const;
-
   Section part;  ///< its `id` is the sectionId on the wire
   int symbol = 0;
   Bytes data;
   int antenna = 0;
 };
-
-inline std::optional<int> Piece::place_in(const Section& section) const {
-  const int prb = part.first_prb - section.first_prb;
-  if (part.id != section.id_at(prb) || part.eaxc != section.eaxc || antenna >= section.antennas ||
-      part.width != section.width || symbol < section.first_symbol || symbol >= section.end_symbol() ||
-      prb < 0 || prb + part.prbs > section.prbs) {
-    return std::nullopt;
-  }
-  return (antenna * section.symbols + symbol - section.first_symbol) * section.prbs + prb;
-}
 
 /// Calls `visit(piece)`, which returns whether it was good. Returns whether the whole message was.
 template <typename Visit>

@@ -40,6 +40,14 @@ struct SiteSlot {
   std::vector<SectionData> sections;
 };
 
+bool is_in(const Piece& piece, const Section& section) {
+  const Section& part = piece.part;
+  const int prb = part.first_prb - section.first_prb;
+  return part.id == section.id_at(prb) && part.eaxc == section.eaxc && piece.antenna < section.antennas &&
+         part.width == section.width && piece.symbol >= section.first_symbol &&
+         piece.symbol < section.end_symbol() && prb >= 0 && prb + part.prbs <= section.prbs;
+}
+
 /// As a server gathers it.
 class Gatherer {
  public:
@@ -57,7 +65,7 @@ class Gatherer {
     packet.for_each(kIqData, [&](Bytes payload, Slot slot) {
       EXPECT_EQ(slot, sent_.slot);
       EXPECT_TRUE(for_each_piece(payload, slot, [&](const Piece& piece) {
-        const auto fits = [&](const SampleRuns& runs) { return piece.place_in(runs.section()).has_value(); };
+        const auto fits = [&](const SampleRuns& runs) { return is_in(piece, runs.section()); };
         return std::ranges::count_if(runs_, fits) == 1;
       })) << "a piece belongs to one section";
     });
@@ -194,15 +202,6 @@ TEST(ControlPlane, AMessageOfTheDownlinkIsNoGrant) {
   fake::Block payload = control_payload(7, {3, 20, 10, 1, 3});
   payload[kDirectionAt] |= 0x80;
   EXPECT_FALSE(read_control(payload, 7));
-}
-
-TEST(Piece, HasAPlaceOnlyInItsOwnSection) {
-  const Section section{.id = 5, .first_prb = 10, .prbs = 2, .eaxc = 1, .width = 9};
-  for (const Section& other : {Section{6, 10, 2, 1, 9}, Section{5, 9, 2, 1, 9}, Section{5, 11, 2, 1, 9},
-                               Section{5, 10, 2, 0, 9}, Section{5, 10, 2, 1, 8}}) {
-    EXPECT_FALSE((Piece{other, 3, {}}).place_in(section));
-  }
-  EXPECT_EQ((Piece{section, 3, {}}).place_in(section), 6);
 }
 
 TEST(Ecpri, AChainStopsAtAWrongRevisionOrSize) {
