@@ -50,6 +50,6 @@ The sanitized tests take 8,900 s of CPU, and the live tests 4 minutes after them
 
 ## The fault tests get a phase of their own
 
-They first ran beside the builds, at a higher priority. One CI run then failed among them, and the end of its log did not name the test. Played again beside a cold CI and other builds, at a load average of 150, five of 420 failed. Two sizings passed their 270 s. In three live pools, the nodes counted hundreds to thousands of stalls, and most attempts missed their deadlines. None of the five lost a block. At a load of 110 all passed. So the test that failed in CI is not known, and starvation is a guess.
+They first ran beside the builds, at a higher priority. One CI run then failed among them, and the end of its log did not name the test. Played again beside a cold CI and other builds, at a load average of 150, five of 420 failed. Two sizings passed their 270 s. In three live pools, the nodes counted hundreds to thousands of stalls, and most attempts missed their deadlines. None of the five lost a block. At a load of 110 all passed. Further plays found one test that [was wrong](replaced-tests.md) about one time in ten under load. Which of them failed in CI is not known.
 
-No test was changed. The fault tests now wait for the builds, and the summary names each test that failed.
+The five were not changed. The fault tests now wait for the builds, and the summary names each test that failed.

@@ -60,9 +60,13 @@ class AbsentSites(FaultTest):
     def test_drained_sites_reboot_during_an_upgrade(self) -> None:
         pool = self.serving(Pool(sites=2, one_host=True))
         pool.drain(*pool.sites)
+        pool.until("all is freed", lambda: not any(server.metric("held_blocks") for server in pool.servers))
         pool.stop(*pool.nodes)
         pool.power_off(*pool.nodes)
-        # What a release with no ledgers leaves.
+        # What a release with no ledgers leaves. Its spools name no run, but these may: a freed block stays in
+        # its file until that is written over.
+        for file in pool.servers[0].spool.rglob("*.spool"):
+            file.unlink()
         pool.upper.ledgers.write_text(pool.upper.as_cursors())
         (pool.folder / "pool-turns.json").unlink()
         pool.start()
