@@ -14,12 +14,16 @@
 #include "rig/report/figures.h"
 #include "rig/scenario/carrier_mix.h"
 #include "rig/sim/simulator.h"
+#include "rig/sizing/estimator.h"
+#include "rig/sizing/logbook.h"
 #include "rig/sizing/summary.h"
 
 namespace ranpool::cli {
 namespace {
 
 namespace sizing = rig::sizing;
+
+constexpr const char* kBestFile = "best-so-far.json";
 
 struct Arguments {
   std::filesystem::path scenario;
@@ -28,7 +32,8 @@ struct Arguments {
   int server_cores = 0;
   bool keep_servers = false;
   double margin_percent = 20;
-  int runs = 60;
+  bool quick = false;
+  int runs = 0;
   double seconds = 0;
   int jobs = 0;
 };
@@ -52,10 +57,12 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
   options.site_gbps = settings.site_gbps;
   options.port_gbps = settings.port_gbps;
   options.margin = arguments.margin_percent / 100;
-  options.final_runs = arguments.runs;
   options.has_peaks = sizing::has_peaks(scenario);
   // A large network's runs cost more, and differ less.
-  options.search_runs = (arguments.runs * (options.carriers < 400 ? 4 : 2) + 14) / 15;
+  const bool is_large = options.carriers >= 400;
+  const int usual_runs = is_large ? 20 : 60;
+  options.final_runs = arguments.runs > 0 ? arguments.runs : usual_runs;
+  options.search_runs = (options.final_runs * (is_large ? 2 : 4) + 14) / 15;
   return options;
 }
 
@@ -97,61 +104,141 @@ ExitStatus status_of(const rig::Scenario& scenario, const sizing::Verdict& check
   return status;
 }
 
+struct Found {
+  sizing::Answer answer;
+  std::vector<int> boxes = {};
+  std::vector<std::string> limits = {};
+};
+
+/// What is to blame for the size that failed in the end, or else for the largest that had too few cores.
+std::vector<std::string> other_limits(const rig::Scenario& scenario, const sizing::Answer& answer,
+                                      sizing::Runs& runs, int draws, const sizing::Play& play) {
+  const std::optional<sizing::Verdict> failed = answer.check.held ? answer.cores.too_small : answer.check;
+  if (!failed) return {};
+  const int run = failed->worst % draws;
+  auto limits = sizing::hidden_limits(scenario, failed->size, run, runs.play(failed->size, run), play);
+  if (!answer.check.held) {
+    if (const auto limit = sizing::deadline_limit(scenario, failed->size, run, play))
+      limits.push_back(*limit);
+  }
+  for (const std::string& limit : limits)
+    fmt::print(stderr, "With {}: {}\n", sizing::describe(failed->size), limit);
+  return limits;
+}
+
+/// The pool, and beside it the boxes, since the search's steps leave cores idle.
+Found pool_and_boxes(sizing::Runs& runs, const sizing::Options& options, int sites, int box_runs,
+                     const std::function<sizing::Trial(int site, int cores, int run)>& play_box) {
+  std::atomic<bool> needs_boxes = true;
+  auto boxes = std::async(std::launch::async, [&] {
+    return sizing::size_boxes(runs, sites, box_runs, [&](int site, int cores, int run) {
+      return needs_boxes ? play_box(site, cores, run) : sizing::Trial{.sound = true};
+    });
+  });
+  Found found{sizing::find_size(runs, options)};
+  needs_boxes = found.answer.size.has_value();
+  found.boxes = boxes.get();
+  return found;
+}
+
+Found estimate(const rig::Scenario& scenario, sizing::Estimator& estimator, int jobs,
+               std::vector<sizing::Step>& steps) {
+  sizing::Options options = estimator.options();
+  options.on_verdict = [&](std::string_view step, const sizing::Verdict& verdict) {
+    steps.push_back({std::string(step), verdict});
+  };
+  sizing::Runs runs(estimator.player(), jobs);
+  constexpr int kBoxRuns = 4;
+  Found found =
+      pool_and_boxes(runs, options, scenario.settings.sites, kBoxRuns, [&](int site, int cores, int run) {
+        return estimator.play(sizing::site_alone(scenario, site, cores, run));
+      });
+  found.limits = other_limits(scenario, found.answer, runs, options.search_runs,
+                              [&](const rig::Scenario& changed) { return estimator.play(changed); });
+  return found;
+}
+
+Found search(const rig::Scenario& scenario, sizing::Options options, const sizing::Answer& estimated,
+             const Arguments& arguments, std::vector<sizing::Step>& steps) {
+  const int jobs = arguments.jobs > 0 ? arguments.jobs : default_jobs(scenario);
+  sizing::Logbook logbook = arguments.out.empty()
+                                ? sizing::Logbook()
+                                : sizing::Logbook(arguments.out / "runs.jsonl", sizing::subject_of(scenario));
+  fmt::print(
+      stderr,
+      "Sizing {} carriers in runs of {:g} s, {} at a time: about 8 steps of {} runs, then {} final ones "
+      "with multicast and without.\n",
+      options.carriers, rig::seconds(scenario.duration), jobs, options.search_runs, options.final_runs);
+  if (logbook.found() > 0)
+    fmt::print(stderr, "Going on from {} runs of an earlier search.\n", logbook.found());
+
+  const auto tell = [start = std::chrono::steady_clock::now()](std::string_view step,
+                                                               const std::string& news) {
+    fmt::print(stderr, "{:4.0f} s  {:11}  {}\n",
+               std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(), step, news);
+  };
+  const auto tell_best = [&](std::string_view step, const sizing::Size& size) {
+    if (!arguments.out.empty())
+      rig::write_text(arguments.out / kBestFile, sizing::figures_of(size).dump(2) + "\n");
+    tell(step, sizing::describe(size));
+  };
+  options.on_verdict = [&](std::string_view step, const sizing::Verdict& verdict) {
+    steps.push_back({std::string(step), verdict});
+    tell(step, sizing::describe(verdict.size) + ": " + sizing::describe(verdict));
+  };
+  options.on_best = [&](const sizing::Size& size) { tell_best("best so far", size); };
+  if (estimated.size) {
+    options.start = {estimated.cores.least, estimated.link.least};
+    tell_best("estimate", *estimated.size);
+  }
+
+  sizing::Runs runs(
+      [&](const sizing::Size& size, int run) {
+        return logbook.recall_or(
+            fmt::format("pool {} {} {} {} {} {} {}", size.servers, size.cores_per_server, size.gbps,
+                        size.site_gbps, size.port_gbps, size.uplink_copies, run),
+            [&] { return sizing::play(sizing::with_a_loss(scenario, size, run)); });
+      },
+      jobs);
+  Found found = pool_and_boxes(runs, options, scenario.settings.sites, (options.search_runs + 1) / 2,
+                               [&](int site, int cores, int run) {
+                                 return logbook.recall_or(fmt::format("box {} {} {}", site, cores, run), [&] {
+                                   return sizing::play(sizing::site_alone(scenario, site, cores, run));
+                                 });
+                               });
+  found.limits = other_limits(scenario, found.answer, runs, std::numeric_limits<int>::max(), sizing::play);
+  if (!arguments.out.empty()) std::filesystem::remove(arguments.out / kBestFile);
+  return found;
+}
+
 ExitStatus run_size(const Arguments& arguments) {
   if (std::isnan(arguments.seconds)) throw InputError("--seconds is not a number");
   rig::Scenario whole = rig::load_playable_scenario(arguments.scenario, arguments.overrides);
   rig::sim::check_simulable(whole);
-  sizing::Options options = options_for(whole, arguments);
+  const sizing::Options options = options_for(whole, arguments);
   whole = sizing::to_be_sized(whole, std::max(options.shapes.fixed_servers, sizing::Shapes::kFewestServers),
                               options.shapes.most_cores);
   rig::Scenario scenario = whole;
   scenario.duration = sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
   whole.duration = std::max(whole.duration, scenario.duration);
   if (!arguments.out.empty()) make_folder(arguments.out);
-  const int jobs = arguments.jobs > 0 ? arguments.jobs : default_jobs(scenario);
-  fmt::print(
-      stderr,
-      "Sizing {} carriers in runs of {:g} s, {} at a time: about 12 steps of {} runs, then {} final ones "
-      "with multicast and without.\n",
-      options.carriers, rig::seconds(scenario.duration), jobs, options.search_runs, options.final_runs);
 
+  const int threads = arguments.jobs > 0 ? arguments.jobs : rig::usable_cores();
+  sizing::Estimator estimator(scenario, options, threads);
   std::vector<sizing::Step> steps;
-  options.on_verdict = [&, start = std::chrono::steady_clock::now()](std::string_view step,
-                                                                     const sizing::Verdict& verdict) {
-    steps.push_back({std::string(step), verdict});
-    fmt::print(stderr, "{:4.0f} s  {:11}  {}: {}\n",
-               std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(), step,
-               sizing::describe(verdict.size), sizing::describe(verdict));
-  };
-  sizing::Runs runs([&](const sizing::Size& size,
-                        int run) { return sizing::play(sizing::with_a_loss(scenario, size, run)); },
-                    jobs);
-  // Beside the search, whose steps leave cores idle.
-  std::atomic<bool> needs_boxes = true;
-  auto boxes = std::async(std::launch::async, [&] {
-    return sizing::size_boxes(runs, scenario.settings.sites, (options.search_runs + 1) / 2,
-                              [&](int site, int cores, int run) {
-                                if (!needs_boxes) return sizing::Trial{.sound = true};
-                                return sizing::play(sizing::site_alone(scenario, site, cores, run));
-                              });
-  });
-  const sizing::Answer answer = sizing::find_size(runs, options);
-  needs_boxes = answer.size.has_value();
-  // Of the size that failed in the end, or else of the largest that had too few cores.
-  const std::optional<sizing::Verdict> failed = answer.check.held ? answer.cores.too_small : answer.check;
-  std::vector<std::string> limits;
-  if (failed)
-    limits =
-        sizing::hidden_limits(scenario, failed->size, failed->worst, runs.play(failed->size, failed->worst));
-  for (const std::string& limit : limits)
-    fmt::print(stderr, "With {}: {}\n", sizing::describe(failed->size), limit);
+  sizing::Runs dry_runs(estimator.player(), threads);
+  const auto [answer, boxes, limits] =
+      arguments.quick
+          ? estimate(scenario, estimator, threads, steps)
+          : search(scenario, options, sizing::find_size(dry_runs, estimator.options()), arguments, steps);
   if (!answer.size) {
     fmt::print(stderr, "No size held, so something other than cores and link rates is in the way: {}.\n",
                answer.check.note);
     return kBroken;
   }
-  auto summary = sizing::summarise(scenario, options, answer, boxes.get());
-  summary["other_limits"] = limits;
+  auto summary = sizing::summarise(scenario, options, answer, boxes);
+  sizing::add_limits(summary, scenario, limits);
+  if (arguments.quick) sizing::mark_as_estimate(summary, estimator.run_length());
   fmt::print("{}\n", summary.dump(2));
   if (!arguments.out.empty()) {
     rig::write_text(arguments.out / "size.json", summary.dump(2) + "\n");
@@ -173,8 +260,10 @@ void add_size(CLI::App& app, ExitStatus& status) {
   command->add_option("--set", arguments->overrides, "key.path=value")->allow_extra_args(false);
   command
       ->add_option("--out", arguments->out,
-                   "Write the page size.html, size.json and the scenario sized.yaml here")
+                   "Write the page size.html, size.json and the scenario sized.yaml here. A search that was "
+                   "stopped goes on from there")
       ->type_name("DIR");
+  command->add_flag("--quick", arguments->quick, "Only estimate the answer, in seconds");
   CLI::Option* type =
       command
           ->add_option("--server-cores", arguments->server_cores,
@@ -192,9 +281,8 @@ void add_size(CLI::App& app, ExitStatus& status) {
       ->capture_default_str();
   command
       ->add_option("--runs", arguments->runs,
-                   "Fresh runs that judge the answer together; the search's go with it")
-      ->check(CLI::Range(1, 10'000))
-      ->capture_default_str();
+                   "Fresh runs that judge the answer together: by default 60, or 20 from 400 carriers")
+      ->check(CLI::Range(1, 10'000));
   command
       ->add_option("--seconds", arguments->seconds,
                    "Air time of each run; by default 0.2 to 2, by the carriers")

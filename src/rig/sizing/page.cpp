@@ -19,9 +19,9 @@ constexpr const char* kPage = R"(<!DOCTYPE html>
 <title>ranpool size</title><style>{style} th, td {{ text-align: left; }}</style></head><body>
 <h1>{heading}</h1>
 <p class="verdict">{nearest}For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s, and each server's port {port_gbps:g}.</p>
-{unicast}<p class="note">Simulated. Play sized.yaml live on your own servers before you buy.</p>
+{unicast}<p class="note">{mode}. Play sized.yaml live on your own servers before you buy.</p>
 <h2>Confidence</h2><div class="card">{confidence}</div>
-<h2>What limits each figure</h2><div class="card"><table>
+<h2>What limits each figure</h2><div class="card">{binds}<table>
 <tr><th>figure</th><th>answer</th><th>least, without margin</th><th>limited by</th><th>evidence</th></tr>{limits}</table></div>
 <h2>What it assumed</h2><div class="card"><table>{assumed}</table></div>
 <h2>Against a box at each site</h2><div class="card">{saving}</div>
@@ -42,7 +42,20 @@ std::string row(std::initializer_list<std::string> cells) {
   return html + "</tr>\n";
 }
 
-std::string confidence_of(const Json& confidence) {
+std::string binds_of(const Json& summary) {
+  if (!summary.contains("binds")) return "";
+  return fmt::format("<p>What binds first: <b>{}</b>. {}</p>", escaped(summary["binds"]["what"]),
+                     escaped(summary["binds"]["because"]));
+}
+
+std::string confidence_of(const Json& summary) {
+  const Json& confidence = summary["confidence"];
+  if (summary["mode"] == "estimated") {
+    return fmt::format(
+        "<p>This is an estimate from {} draws of the load, of {:g} s each. No run has confirmed it. "
+        "<code>ranpool size</code> does that without <code>--quick</code>.</p>",
+        confidence["runs"].get<int>(), confidence["run_s"].get<double>());
+  }
   std::string html = fmt::format(
       "<p>It held in <b>{} of {}</b> runs of {:g} s that had no part in choosing it, each with its own seed "
       "and loss. "
@@ -121,9 +134,10 @@ std::string page(const Json& summary, const std::vector<Step>& steps) {
       arg("port_gbps", summary["port_gbps"].get<double>()), arg("carriers", summary["carriers"].dump()),
       arg("survives", summary["survives"].get<std::string>()),
       arg("margin", 100 * summary["margin"].get<double>()),
-      arg("site_gbps", summary["site_gbps"].get<double>()),
-      arg("confidence", confidence_of(summary["confidence"])), arg("limits", limits_of(summary)),
-      arg("saving", saving_of(summary)), arg("steps", tried));
+      arg("site_gbps", summary["site_gbps"].get<double>()), arg("confidence", confidence_of(summary)),
+      arg("binds", binds_of(summary)),
+      arg("mode", summary["mode"] == "estimated" ? "Estimated" : "Simulated"),
+      arg("limits", limits_of(summary)), arg("saving", saving_of(summary)), arg("steps", tried));
 }
 
 }  // namespace ranpool::rig::sizing

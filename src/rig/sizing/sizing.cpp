@@ -9,6 +9,7 @@ namespace ranpool::rig::sizing {
 namespace {
 
 constexpr double kStride = 1.3;
+constexpr double kStrideFromAnEstimate = 1.08;
 constexpr double kPrecision = 1.04;
 constexpr double kGrowth = 1.06;
 constexpr int kMostDoublings = 4;
@@ -38,7 +39,15 @@ double to_three_digits(double value) {
 class Search {
  public:
   Search(Runs& runs, const Options& options)
-      : runs_(runs), options_(options), batch_{0, options.search_runs, options.search_runs / 4} {}
+      : runs_(runs),
+        options_(options),
+        batch_{0, options.search_runs, options.search_runs / 4},
+        best_(options.start) {}
+
+  std::optional<double> cores_alone() {
+    if (!find_plenty().held) return std::nullopt;
+    return least_cores(runs_.play(plenty_, 0)).least;
+  }
 
   Answer answer() {
     Answer found;
@@ -52,13 +61,10 @@ class Search {
     found.site_link = site_link.get();
 
     const double more = 1 + options_.margin;
-    Size size{.gbps = to_three_digits(found.link.least * more),
-              .site_gbps = options_.site_gbps,
-              .port_gbps = options_.port_gbps};
+    Size size = with_margin({found.cores.least, found.link.least});
     if (!may_blame_site_links(size)) found.site_link.reset();
     if (found.site_link && found.site_link->least > size.site_gbps)
       size.site_gbps = to_three_digits(found.site_link->least * more);
-    size = options_.shapes.keeping(static_cast<int>(std::lround(found.cores.least * more)), size);
     if (may_blame_ports(size)) found.port = least_port(size);
     if (found.port && found.port->least > size.port_gbps)
       size.port_gbps = port_above(found.port->least * more);
@@ -78,6 +84,23 @@ class Search {
     return verdict;
   }
 
+  Size with_margin(const Start& least) const {
+    const double more = 1 + options_.margin;
+    return options_.shapes.keeping(static_cast<int>(std::lround(least.cores * more)),
+                                   {.gbps = to_three_digits(least.gbps * more),
+                                    .site_gbps = options_.site_gbps,
+                                    .port_gbps = options_.port_gbps});
+  }
+
+  /// The least of one resource is now known to lie between these.
+  void narrow(double Start::*resource, double low, double high) {
+    const std::scoped_lock lock(telling_);
+    if (!options_.on_best || resource == nullptr || options_.start.gbps == 0) return;
+    const Size before = with_margin(best_);
+    best_.*resource = std::min(std::max(options_.start.*resource, low * kPrecision), high);
+    if (const Size now = with_margin(best_); now != before) options_.on_best(now);
+  }
+
   /// Servers of any size up to the type's, so that the margin is not rounded up to whole ones twice.
   Size keeping(double cores, const Size& size) const {
     Shapes shapes = options_.shapes;
@@ -88,6 +111,7 @@ class Search {
   Verdict find_plenty() {
     double cores = 8 + options_.carriers / 8.0;
     for (int doublings = 0;; ++doublings, cores *= 2) {
+      if (cores < options_.start.cores && doublings < kMostDoublings) continue;
       plenty_ = keeping(cores, {.gbps = kPlentyGbps,
                                 .site_gbps = std::max(kPlentySiteGbps, options_.site_gbps),
                                 .port_gbps = std::max(kPortRates.back(), options_.port_gbps)});
@@ -96,16 +120,20 @@ class Search {
     }
   }
 
-  /// From `guess` in strides, and then by halves. `high` holds.
+  /// From `guess` in strides, and then by halves. `high` holds. An estimate of the `resource` is a better
+  /// guess.
   Need least(std::string_view step, double floor, double guess, double high,
-             const std::function<Size(double)>& size_at) {
+             const std::function<Size(double)>& size_at, double Start::*resource = nullptr) {
+    const bool is_estimated = resource != nullptr && options_.start.*resource > 0;
     Need need{high};
     double low = 0;
-    double value = std::clamp(guess, floor, high);
-    for (double stride = kStride; need.least > std::max(floor, low * kPrecision); stride *= 1.1) {
+    double value = std::clamp(is_estimated ? options_.start.*resource : guess, floor, high);
+    for (double stride = is_estimated ? kStrideFromAnEstimate : kStride;
+         need.least > std::max(floor, low * kPrecision); stride *= 1.1) {
       const Verdict verdict = judge(step, size_at(value), batch_);
       (verdict.held ? need.least : low) = value;
       if (!verdict.held) need.too_small = verdict;
+      narrow(resource, low, need.least);
       value =
           low == 0 ? std::max(floor, value / stride) : std::min(low * stride, std::sqrt(low * need.least));
     }
@@ -114,17 +142,20 @@ class Search {
 
   Need least_cores(const Trial& sample) {
     const auto size_at = [&](double cores) { return keeping(cores, plenty_); };
-    Need need = least("cores", 1, 1.4 * sample.busy_cores, options_.shapes.surviving_cores(plenty_), size_at);
+    Need need = least("cores", 1, 1.4 * sample.busy_cores, options_.shapes.surviving_cores(plenty_), size_at,
+                      &Start::cores);
     need.least = options_.shapes.surviving_cores(size_at(need.least));
     return need;
   }
 
   Need least_rate(std::string_view step, double Size::*rate, double guess, const Size& otherwise) {
-    Need need = least(step, kLeastGbps, guess, plenty_.*rate, [&](double gbps) {
+    const auto size_at = [&](double gbps) {
       Size size = otherwise;
       size.*rate = to_three_digits(gbps);
       return size;
-    });
+    };
+    Need need =
+        least(step, kLeastGbps, guess, plenty_.*rate, size_at, rate == &Size::gbps ? &Start::gbps : nullptr);
     need.least = to_three_digits(need.least);
     return need;
   }
@@ -205,6 +236,7 @@ class Search {
     batch.may_fail = (options_.has_peaks ? batch.count * kRunsInPeaks / kRunsInTurn : batch.count) / 20;
     const auto to_the_limits = [&] { return Batch{batch.first, batch.count, batch.count / 20}; };
     for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
+      if (options_.on_best && size.uplink_copies == 1 && size != with_margin(best_)) options_.on_best(size);
       Verdict verdict = judge(step, size, batch);
       if (verdict.held) return verdict;
       std::optional<Size> larger = grown(verdict, batch);
@@ -222,6 +254,7 @@ class Search {
   Runs& runs_;
   const Options& options_;
   Batch batch_;
+  Start best_;
   Size plenty_;
   std::mutex telling_;
   std::set<std::tuple<Size, int, double>> told_;
@@ -234,6 +267,10 @@ double Answer::assured_share() const {
 }
 
 Answer find_size(Runs& runs, const Options& options) { return Search(runs, options).answer(); }
+
+std::optional<double> least_cores(Runs& runs, const Options& options) {
+  return Search(runs, options).cores_alone();
+}
 
 std::vector<int> size_boxes(Runs& runs, int sites, int count,
                             const std::function<Trial(int site, int cores, int run)>& play_box) {

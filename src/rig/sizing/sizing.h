@@ -10,6 +10,12 @@
 /// Finds the pool and fronthaul that hold a scenario through the loss of any one server or rack.
 namespace ranpool::rig::sizing {
 
+/// What an estimate has found to be the least that holds. 0 is not known.
+struct Start {
+  double cores = 0;  ///< after the loss
+  double gbps = 0;
+};
+
 struct Options {
   Shapes shapes;
   int carriers = 1;
@@ -23,6 +29,9 @@ struct Options {
   bool has_peaks = false;  ///< in which some of those runs lose their server
   /// With the name of the step. Called on several threads, one at a time.
   std::function<void(std::string_view, const Verdict&)> on_verdict;
+  /// In the same way, with the answer if the search were to end now, whenever that changes.
+  std::function<void(const Size&)> on_best = {};
+  Start start = {};
 };
 
 /// One resource, with plenty of the others.
@@ -57,6 +66,9 @@ struct Answer {
 /// that more never holds less, but the final runs do not. Last, it does the same for two copies of the
 /// uplink, from twice that link.
 Answer find_size(Runs& runs, const Options& options);
+
+/// Only its first step: the cores that must be left after the loss, if any are enough.
+std::optional<double> least_cores(Runs& runs, const Options& options);
 
 /// For each site, the cores of a box of its own that holds in three runs of four, or 0 if none does.
 std::vector<int> size_boxes(Runs& runs, int sites, int count,

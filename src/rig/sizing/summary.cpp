@@ -97,13 +97,10 @@ Json assumptions(const Scenario& scenario, const Size& size) {
 Json without_multicast(const Answer& answer) {
   if (!answer.without_multicast) return nullptr;
   const Verdict& check = *answer.without_multicast;
-  return {{"held", check.held},
-          {"servers", check.size.servers},
-          {"cores_per_server", check.size.cores_per_server},
-          {"fronthaul_gbps", check.size.gbps},
-          {"site_gbps", check.size.site_gbps},
-          {"port_gbps", check.size.port_gbps},
-          {"verdict", describe(check)}};
+  Json json = {{"held", check.held}};
+  json.update(figures_of(check.size));
+  json["verdict"] = describe(check);
+  return json;
 }
 
 Json saving(const Options& options, const Size& size, const std::vector<int>& boxes) {
@@ -134,6 +131,50 @@ std::string describe(const Verdict& verdict) {
   if (verdict.failures == 0) return fmt::format("holds in each of {} runs", verdict.runs);
   return fmt::format("holds on the whole, but in only {} of {} runs", verdict.runs - verdict.failures,
                      verdict.runs);
+}
+
+Json figures_of(const Size& size) {
+  return {{"servers", size.servers},
+          {"cores_per_server", size.cores_per_server},
+          {"fronthaul_gbps", size.gbps},
+          {"site_gbps", size.site_gbps},
+          {"port_gbps", size.port_gbps}};
+}
+
+void add_limits(Json& summary, const Scenario& scenario, const std::vector<std::string>& limits) {
+  summary["other_limits"] = limits;
+  if (!limits.empty() && summary["held"] == false) {
+    std::string name = limits.back().substr(0, limits.back().find(kIsALimit));
+    name[0] = static_cast<char>(std::tolower(name[0]));
+    summary["binds"] = {{"what", name}, {"because", limits.back()}};
+    return;
+  }
+  const protocol::Settings& settings = scenario.settings;
+  double most = 0;
+  const auto compare = [&](const char* what, const char* key, double has, const char* unit) {
+    const auto needs = summary[key].get<double>();
+    // Sites' links and ports are given as they are if they are fast enough.
+    if (needs / has <= most || (most > 0 && needs == has)) return;
+    most = needs / has;
+    summary["binds"] = {
+        {"what", what},
+        {"because",
+         fmt::format("The answer has {:g} {}, and the scenario {:g}. Nothing else runs out sooner.", needs,
+                     unit, has)}};
+  };
+  compare("cores", "pool_cores", settings.servers * settings.cores_per_server, "cores");
+  compare("the shared link", "fronthaul_gbps", settings.link_gbps, "Gbit/s");
+  compare("one site's link", "site_gbps", settings.site_gbps, "Gbit/s");
+  compare("a server's port", "port_gbps", settings.port_gbps, "Gbit/s");
+}
+
+void mark_as_estimate(Json& summary, Nanos run_length) {
+  summary["mode"] = "estimated";
+  summary["confidence"]["run_s"] = seconds(run_length);
+  summary["confidence"]["assured_share"] = 0.0;
+  summary["assumed"]["estimate"] =
+      "the loss comes before the load, cores never stall, and of the "
+      "events only surges are played";
 }
 
 Json summarise(const Scenario& scenario, const Options& options, const Answer& answer,

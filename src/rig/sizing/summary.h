@@ -11,6 +11,15 @@ namespace ranpool::rig::sizing {
 nlohmann::ordered_json summarise(const Scenario& scenario, const Options& options, const Answer& answer,
                                  const std::vector<int>& boxes);
 
+/// Adds the sentences of `hidden_limits` and `deadline_limit`, and what binds.
+void add_limits(nlohmann::ordered_json& summary, const Scenario& scenario,
+                const std::vector<std::string>& limits);
+/// Makes it say that it comes from dry runs of this length, which assure nothing.
+void mark_as_estimate(nlohmann::ordered_json& summary, Nanos run_length);
+
+/// The five figures, under the summary's keys.
+nlohmann::ordered_json figures_of(const Size& size);
+
 struct Step {
   std::string name;
   Verdict verdict;

@@ -93,22 +93,13 @@ std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
   return rack;
 }
 
-/// The network cut down to one site, with its load and the events that name it.
-Scenario only_site(const Scenario& scenario, int site) {
-  Scenario alone = scenario;
-  Traffic& traffic = alone.traffic;
-  traffic.uplink_load =
-      traffic.trace_rows ? traffic.trace_rows->load(site) : site_loads(scenario, Direction::kUplink)[site];
-  traffic.downlink_load = site_loads(scenario, Direction::kDownlink)[site];
-  traffic.trace = traffic.file = "";
-  traffic.trace_rows = nullptr;
-  traffic.file_user = 0;
-  std::erase_if(alone.events,
-                [&](const Event& event) { return !std::ranges::binary_search(event.sites, site); });
-  for (Event& event : alone.events) event.sites = {0};
-  alone.settings.sites = alone.settings.uppers = 1;
-  if (!alone.inventory.sites.empty()) alone.inventory.sites = {scenario.inventory.sites[site]};
-  return alone;
+/// Nothing if the changed scenario cannot be played, which says nothing of the first.
+std::optional<double> strain_of(const Scenario& changed, const Size& size, int run, const Play& player) {
+  try {
+    return player(with_a_loss(changed, size, run)).strain();
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
 }
 
 int worst_site(const Report::Json& sites) {
@@ -209,8 +200,36 @@ Scenario with_a_loss(const Scenario& scenario, const Size& size, int run) {
   return sized;
 }
 
+Scenario only_sites(const Scenario& scenario, const std::vector<int>& sites) {
+  Scenario part = scenario;
+  Traffic& traffic = part.traffic;
+  const std::vector<double> uplink = site_loads(scenario, Direction::kUplink);
+  const std::vector<double> downlink = site_loads(scenario, Direction::kDownlink);
+  const auto count = static_cast<int>(sites.size());
+  traffic.uplink_load = traffic.downlink_load = 0;
+  part.inventory.sites.clear();
+  for (const int site : sites) {
+    traffic.uplink_load += (traffic.trace_rows ? traffic.trace_rows->load(site) : uplink[site]) / count;
+    traffic.downlink_load += downlink[site] / count;
+    if (!scenario.inventory.sites.empty()) part.inventory.sites.push_back(scenario.inventory.sites[site]);
+  }
+  traffic.trace = traffic.file = "";
+  traffic.trace_rows = nullptr;
+  traffic.file_user = 0;
+  for (Event& event : part.events) {
+    const std::vector<int> named = std::exchange(event.sites, {});
+    for (int index = 0; index < count; ++index) {
+      if (std::ranges::binary_search(named, sites[index])) event.sites.push_back(index);
+    }
+  }
+  std::erase_if(part.events, [](const Event& event) { return event.sites.empty(); });
+  part.settings.sites = count;
+  part.settings.uppers = 1;
+  return part;
+}
+
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
-  Scenario alone = for_run(only_site(scenario, site), run);
+  Scenario alone = for_run(only_sites(scenario, {site}), run);
   alone.seed += site;
   // The protocol needs a second server for its copies. Its cores are not counted, and it takes no load.
   constexpr double kNoLink = 1000;
@@ -246,34 +265,36 @@ Trial play(const Scenario& scenario) {
 }
 
 std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& size, int run,
-                                       const Trial& failed) {
+                                       const Trial& failed, const Play& player) {
   constexpr int kJumboFrames = 9000;
-  // Nothing if the changed scenario cannot be played, which says nothing of this one.
-  const auto strain_of = [&](const Scenario& changed) -> std::optional<double> {
-    try {
-      return play(with_a_loss(changed, size, run)).strain();
-    } catch (const InputError&) {
-      return std::nullopt;
-    }
-  };
   std::vector<std::string> limits;
   if (const int mtu = scenario.settings.mtu; mtu < kJumboFrames) {
     Scenario jumbo = scenario;
     jumbo.settings.mtu = kJumboFrames;
-    if (const auto strain = strain_of(jumbo); strain && *strain < std::max(1.0, failed.strain() / 4)) {
-      limits.push_back(
-          fmt::format("The MTU is a limit: with fronthaul.mtu at {} and not {}, the worst run {}.",
-                      kJumboFrames, mtu, *strain <= 1 ? "holds" : "comes much nearer to holding"));
+    if (const auto strain = strain_of(jumbo, size, run, player);
+        strain && *strain < std::max(1.0, failed.strain() / 4)) {
+      limits.push_back(fmt::format("The MTU{}with fronthaul.mtu at {} and not {}, the worst run {}.",
+                                   kIsALimit, kJumboFrames, mtu,
+                                   *strain <= 1 ? "holds" : "comes much nearer to holding"));
     }
   }
-  const auto alone = strain_of(only_site(scenario, failed.worst_site));
+  const auto alone = strain_of(only_sites(scenario, {failed.worst_site}), size, run, player);
   if (alone && *alone > 1 && (!failed.sound || *alone >= failed.strain() / 2)) {
     limits.push_back(fmt::format(
-        "One site is a limit: {} is not held even with these servers to itself, since it is served by two of "
+        "One site{}{} is not held even with these servers to itself, since it is served by two of "
         "them, and on each its packets all pass through one core. Give its carriers to several radio units.",
-        scenario.site_name(failed.worst_site)));
+        kIsALimit, scenario.site_name(failed.worst_site)));
   }
   return limits;
+}
+
+std::optional<std::string> deadline_limit(const Scenario& scenario, const Size& size, int run,
+                                          const Play& player) {
+  Scenario patient = scenario;
+  patient.settings.deadline += millis(1);
+  if (strain_of(patient, size, run, player).value_or(2) > 1) return std::nullopt;
+  return fmt::format("The deadline{}with harq.deadline_us at {} and not {}, the worst run holds.", kIsALimit,
+                     patient.settings.deadline / micros(1), scenario.settings.deadline / micros(1));
 }
 
 }  // namespace ranpool::rig::sizing

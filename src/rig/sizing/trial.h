@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <map>
 #include <string>
@@ -73,15 +74,23 @@ Scenario at_size(const Scenario& scenario, const Size& size);
 /// server, and the others take turns. That loss takes the place of the scenario's own, whose moment one run
 /// in eight keeps.
 Scenario with_a_loss(const Scenario& scenario, const Size& size, int run);
+/// The network cut down to some sites, with their load and the events that name them. It is not checked.
+Scenario only_sites(const Scenario& scenario, const std::vector<int>& sites);
 /// One site by itself, with a box of `cores` beside its radio, and nothing lost.
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run);
 
 /// Judged as by the report's `held`, but for what no size can change.
 Trial play(const Scenario& scenario);
+using Play = std::function<Trial(const Scenario&)>;
 
 /// For a run of `with_a_loss` that `failed`: whether the MTU or a single site is to blame, in sentences.
 /// More servers and faster links help against neither. It plays the run up to twice more.
 std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& size, int run,
-                                       const Trial& failed);
+                                       const Trial& failed, const Play& player = play);
+/// The same of the deadline. A longer one stands in for cores, so it is to blame only where no size holds.
+std::optional<std::string> deadline_limit(const Scenario& scenario, const Size& size, int run,
+                                          const Play& player);
+/// Each of those sentences has this after the name of its limit.
+inline constexpr std::string_view kIsALimit = " is a limit: ";
 
 }  // namespace ranpool::rig::sizing

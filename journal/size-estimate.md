@@ -1,0 +1,35 @@
+# An estimate in seconds
+
+**Problem.** `ranpool size` on 240 sites was stopped after 51 minutes, with nothing saved. A planner asks the question many times, with other loads and servers.
+
+| option | |
+| --- | --- |
+| A formula: the mean and variance of the work, against a share of the cores | not built. It would copy some twenty constants of admission, and be wrong after the next change of one |
+| Simulate a tenth of the sites, and scale up | not built. A tenth of the sites has other bursts and another spare, and those are what pooling changes |
+| **Put drawn blocks to the real admission code** | chosen. `ShardCores`, `TrunkAdmission` and `SubmissionLimit` need no packets and no clock, so the estimate follows them and the cost tables |
+
+The estimate is a `Player` for the same search, so the margin, the ports, the limits and the JSON are written once.
+
+**The tables price under half of the work.** For 24 default sites on UDP, the simulator's servers were busy for 2.7 cores on 3 x 2 and for 4.2 on 3 x 12. Decoding and encoding were 0.95 of that each time.
+The rest is packets, plans, heartbeats and polling, and it grows with idle cores. No table has that figure, so each estimate simulates up to 24 of the network's own sites for 40 ms: once on a guess, and again on the cores that the first search found.
+With the pool's figure, the boxes of those sites came to 24 cores where the full search had 36. A box shares its heartbeats with nobody, so it has a simulation of its own. That gave 26, which is still low.
+
+**I took the link for arithmetic.** The cores were right at the first try. The answer's link, in Gbit/s, was not:
+
+| the link's model | 12 sites, DDDSU | 24 sites, FDD | 12 mixed sites | 16 busy sites, FDD |
+| --- | --- | --- | --- | --- |
+| Bytes against the longest window | 9.53 | 11.9 | 27.6 | 26.2 |
+| The real `Stretcher` for the whole pool | 13.5 | 11.9 | 37.3 | 26.2 |
+| Each server's real admission, and one dealer | 17.4 | 10.8 | 42.5 | 24.6 |
+| **The same, and refused blocks come again** | 17.4 | 11.1 | 42.0 | 25.3 |
+| The full search | 23.5 | 13.3 | 44.3 | 29.8 |
+
+Windows are stretched only as far as they were lately needed, so a sudden burst meets a short one however fast the link is. For a few TDD sites, the first row is under half of the last.
+So a pool that stretched sooner might need a far slower link. That was not tried.
+
+What is left of the gap was not traced. Credits are not modelled: in one simulated run, one block that the link refused was followed by 45 that the site held back. In three runs of eight, the fourth uplink slot of the run had a refusal, which suggests the start.
+No factor was fitted to close the gap.
+
+**Starting the search there.** The first version also made its "plenty" half as large again as the estimate. Where no size holds, that raised the largest pool that is tried, and a fault test ran out of time on a loaded machine. The search now only skips the steps below the estimate.
+
+**Going on after a stop** needs no saved state of the search. It is deterministic, so a log of the runs' results is enough.
