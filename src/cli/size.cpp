@@ -9,6 +9,8 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/scenario_argument.h"
+#include "config/reading.h"
+#include "config/text.h"
 #include "rig/check/run_facts.h"
 #include "rig/launch/cores.h"
 #include "rig/report/figures.h"
@@ -16,6 +18,7 @@
 #include "rig/sim/simulator.h"
 #include "rig/sizing/estimator.h"
 #include "rig/sizing/logbook.h"
+#include "rig/sizing/prices.h"
 #include "rig/sizing/summary.h"
 
 namespace ranpool::cli {
@@ -36,6 +39,15 @@ struct Arguments {
   int runs = 0;
   double seconds = 0;
   int jobs = 0;
+  std::filesystem::path hours;
+  double quiet_percent = 40;
+  sizing::Prices prices;
+};
+
+/// For the length of one run.
+struct Network {
+  rig::Scenario pooled;
+  rig::Scenario boxed;
 };
 
 sizing::Options options_for(const rig::Scenario& scenario, const Arguments& arguments) {
@@ -141,8 +153,9 @@ Found pool_and_boxes(sizing::Runs& runs, const sizing::Options& options, int sit
   return found;
 }
 
-Found estimate(const rig::Scenario& scenario, sizing::Estimator& estimator, int jobs,
+Found estimate(const Network& network, sizing::Estimator& estimator, int jobs,
                std::vector<sizing::Step>& steps) {
+  const rig::Scenario& scenario = network.pooled;
   sizing::Options options = estimator.options();
   options.on_verdict = [&](std::string_view step, const sizing::Verdict& verdict) {
     steps.push_back({std::string(step), verdict});
@@ -151,19 +164,22 @@ Found estimate(const rig::Scenario& scenario, sizing::Estimator& estimator, int 
   constexpr int kBoxRuns = 4;
   Found found =
       pool_and_boxes(runs, options, scenario.settings.sites, kBoxRuns, [&](int site, int cores, int run) {
-        return estimator.play(sizing::site_alone(scenario, site, cores, run));
+        return estimator.play(sizing::site_alone(network.boxed, site, cores, run));
       });
   found.limits = other_limits(scenario, found.answer, runs, options.search_runs,
                               [&](const rig::Scenario& changed) { return estimator.play(changed); });
   return found;
 }
 
-Found search(const rig::Scenario& scenario, sizing::Options options, const sizing::Answer& estimated,
+Found search(const Network& network, sizing::Options options, const sizing::Answer& estimated,
              const Arguments& arguments, std::vector<sizing::Step>& steps) {
+  const rig::Scenario& scenario = network.pooled;
   const int jobs = arguments.jobs > 0 ? arguments.jobs : default_jobs(scenario);
-  sizing::Logbook logbook = arguments.out.empty()
-                                ? sizing::Logbook()
-                                : sizing::Logbook(arguments.out / "runs.jsonl", sizing::subject_of(scenario));
+  sizing::Logbook logbook =
+      arguments.out.empty()
+          ? sizing::Logbook()
+          : sizing::Logbook(arguments.out / "runs.jsonl",
+                            mix(sizing::subject_of(scenario), sizing::subject_of(network.boxed)));
   fmt::print(
       stderr,
       "Sizing {} carriers in runs of {:g} s, {} at a time: about 8 steps of {} runs, then {} final ones "
@@ -203,12 +219,22 @@ Found search(const rig::Scenario& scenario, sizing::Options options, const sizin
   Found found = pool_and_boxes(runs, options, scenario.settings.sites, (options.search_runs + 1) / 2,
                                [&](int site, int cores, int run) {
                                  return logbook.recall_or(fmt::format("box {} {} {}", site, cores, run), [&] {
-                                   return sizing::play(sizing::site_alone(scenario, site, cores, run));
+                                   return sizing::play(sizing::site_alone(network.boxed, site, cores, run));
                                  });
                                });
   found.limits = other_limits(scenario, found.answer, runs, std::numeric_limits<int>::max(), sizing::play);
   if (!arguments.out.empty()) std::filesystem::remove(arguments.out / kBestFile);
   return found;
+}
+
+std::optional<sizing::Day> day_for(const rig::Scenario& scenario, const Arguments& arguments) {
+  sizing::HourlyLoads measured;
+  if (!arguments.hours.empty())
+    measured = sizing::read_hourly_loads(scenario, config::read_file(arguments.hours, "table of hours"),
+                                         arguments.hours);
+  std::optional<sizing::Day> day = sizing::day_of(scenario, measured, arguments.quiet_percent / 100);
+  if (day) fmt::print(stderr, "{}\n", day->assumed);
+  return day;
 }
 
 ExitStatus run_size(const Arguments& arguments) {
@@ -218,8 +244,12 @@ ExitStatus run_size(const Arguments& arguments) {
   const sizing::Options options = options_for(whole, arguments);
   whole = sizing::to_be_sized(whole, std::max(options.shapes.fixed_servers, sizing::Shapes::kFewestServers),
                               options.shapes.most_cores);
-  rig::Scenario scenario = whole;
-  scenario.duration = sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
+  const std::optional<sizing::Day> day = day_for(whole, arguments);
+  if (day) whole = day->pooled;
+  Network network{whole, day ? day->own_peaks : whole};
+  const rig::Scenario& scenario = network.pooled;
+  network.pooled.duration = network.boxed.duration =
+      sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
   whole.duration = std::max(whole.duration, scenario.duration);
   if (!arguments.out.empty()) make_folder(arguments.out);
 
@@ -229,8 +259,8 @@ ExitStatus run_size(const Arguments& arguments) {
   sizing::Runs dry_runs(estimator.player(), threads);
   const auto [answer, boxes, limits] =
       arguments.quick
-          ? estimate(scenario, estimator, threads, steps)
-          : search(scenario, options, sizing::find_size(dry_runs, estimator.options()), arguments, steps);
+          ? estimate(network, estimator, threads, steps)
+          : search(network, options, sizing::find_size(dry_runs, estimator.options()), arguments, steps);
   if (!answer.size) {
     fmt::print(stderr, "No size held, so something other than cores and link rates is in the way: {}.\n",
                answer.check.note);
@@ -238,6 +268,8 @@ ExitStatus run_size(const Arguments& arguments) {
   }
   auto summary = sizing::summarise(scenario, options, answer, boxes);
   sizing::add_limits(summary, scenario, limits);
+  sizing::add_day(summary, day);
+  sizing::add_comparison(summary, scenario.settings, *answer.size, boxes, arguments.prices);
   if (arguments.quick) sizing::mark_as_estimate(summary, estimator.run_length());
   fmt::print("{}\n", summary.dump(2));
   if (!arguments.out.empty()) {
@@ -247,6 +279,34 @@ ExitStatus run_size(const Arguments& arguments) {
     fmt::print(stderr, "Page: {}\n", (arguments.out / "size.html").string());
   }
   return status_of(scenario, answer.check);
+}
+
+/// CLI::Range lets `nan` through.
+CLI::Validator from_zero_to(double most) {
+  return {[most](const std::string& text) {
+            const double value = config::text::number(text).value_or(-1);
+            return value >= 0 && value <= most ? "" : fmt::format("is a number from 0 to {:g}", most);
+          },
+          ""};
+}
+
+void add_prices(CLI::App& command, sizing::Prices& prices, CLI::Option* server_type) {
+  constexpr const char* kGroup = "Your box and your prices, in any one currency";
+  const auto count = [&](const char* name, std::optional<int>& value, const char* help) {
+    command.add_option(name, value, help)->check(CLI::Range(1, 512))->group(kGroup);
+  };
+  const auto amount = [&](const char* name, auto& value, const char* help) {
+    return command.add_option(name, value, help)->check(from_zero_to(1e12))->group(kGroup);
+  };
+  count("--box-cores", prices.box_cores, "Of one box; a site gets as many boxes as it needs");
+  count("--box-carriers", prices.box_carriers, "The most that one box takes");
+  amount("--box-watts", prices.box.watts, "Of one box");
+  amount("--box-price", prices.box.price, "Of one box");
+  CLI::Option* watts = amount("--server-watts", prices.server.watts, "Of one server")->needs(server_type);
+  amount("--server-price", prices.server.price, "Of one server")->needs(server_type);
+  amount("--kwh-price", prices.kwh, "Of energy")->needs(watts);
+  amount("--link-price", prices.gbps_year, "Of each Gbit/s of the shared link, for a year");
+  amount("--years", prices.years, "Over which costs are added up")->capture_default_str();
 }
 
 }  // namespace
@@ -289,6 +349,17 @@ void add_size(CLI::App& app, ExitStatus& status) {
       ->check(CLI::Range(0.01, 600.0));
   command->add_option("--jobs", arguments->jobs, "Runs at once; by default as many as cores and memory allow")
       ->check(CLI::Range(1, 1024));
+  command
+      ->add_option(
+          "--hours", arguments->hours,
+          "The load of each hour, in the columns site, hour, ul_prb_util, dl_prb_util and optionally cell")
+      ->type_name("FILE.csv");
+  command
+      ->add_option("--quiet-load", arguments->quiet_percent,
+                   "Percent of its load that a carrier has twelve hours from its busy_hour")
+      ->check(from_zero_to(100))
+      ->capture_default_str();
+  add_prices(*command, arguments->prices, type);
   command->footer(
       "Example:\n  ranpool size scenarios/kestrel.yaml --server-cores 16 --margin 25 --out runs/size");
   command->callback([arguments, &status] { status = run_size(*arguments); });

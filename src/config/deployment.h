@@ -26,6 +26,15 @@ struct Deployment {
   std::string site_name(int site) const {
     return inventory.sites.empty() ? NodeId::site(site).name() : inventory.sites.at(site).name;
   }
+  /// The sheet's name for it, or else its number within its site.
+  std::string cell_name(CarrierId carrier) const {
+    const std::size_t index = carrier % settings.carriers_per_site;
+    const std::string name =
+        inventory.sites.empty()
+            ? ""
+            : inventory.sites.at(settings.site_of_carrier(carrier)).carriers.at(index).name;
+    return name.empty() ? std::to_string(index) : name;
+  }
   /// For each node that is started by hand. A run with an end is likely to be checked, and so keeps more.
   std::uint64_t history_limit() const {
     return history_bytes >= 0 ? history_bytes : std::int64_t{duration == kNever ? 32 : 1024} << 20;

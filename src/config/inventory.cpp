@@ -8,19 +8,29 @@
 #include "config/forms.h"
 
 namespace ranpool::config {
+namespace {
+
+std::string in_quotes(const std::string& name) {
+  std::string text = "\"";
+  for (const char c : name) text.append(c == '"' ? 2 : 1, c);
+  return text + '"';
+}
+
+}  // namespace
 
 std::string Inventory::csv() const {
-  std::string text = fmt::format("{}{}\n", kSavedHeader, busy_hours() > 0 ? ",busy_hour" : "");
+  const bool has_names = !sites.empty() && !sites.front().carriers.front().name.empty();
+  std::string text =
+      fmt::format("{}{}{}\n", kSavedHeader, busy_hours() > 0 ? ",busy_hour" : "", has_names ? ",cell" : "");
   for (const Site& site : sites) {
-    std::string name;
-    for (const char c : site.name) name.append(c == '"' ? 2 : 1, c);
     for (const Carrier& carrier : site.carriers) {
       text += fmt::format(
-          "\"{}\",{},{},{},{},{},{},{},{},{}{}\n", name, carrier.prbs, carrier.antennas,
+          "{},{},{},{},{},{},{},{},{},{}{}{}\n", in_quotes(site.name), carrier.prbs, carrier.antennas,
           static_cast<double>(site.fibre_delay) / form::kKilometres, fmt::join(carrier.utilisation, ","),
           carrier.scs_khz, kDuplexWords.at(static_cast<std::size_t>(carrier.duplex)), carrier.ul_layers,
           carrier.dl_layers, kBlockCheckWords.at(static_cast<std::size_t>(carrier.block_check)),
-          carrier.busy_hour ? fmt::format(",{}", *carrier.busy_hour) : "");
+          carrier.busy_hour ? fmt::format(",{}", *carrier.busy_hour) : "",
+          has_names ? "," + in_quotes(carrier.name) : "");
     }
   }
   return text;

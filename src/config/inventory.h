@@ -18,13 +18,14 @@ using Loads = std::array<double, 2>;
 
 /// A real network's sites and carriers, from the key `cells`. Empty where all sites are alike.
 struct Inventory {
-  /// Of `csv()`, which adds `busy_hour` if the sheet has that.
+  /// Of `csv()`, which adds `busy_hour` and `cell` if the sheet has those.
   static constexpr std::string_view kSavedHeader =
       "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util,scs_khz,duplex,ul_layers,dl_layers,block_check";
 
   struct Carrier : protocol::Carrier {
     std::array<double, 2> utilisation{};  ///< by Direction: the share of that direction's PRBs
     std::optional<int> busy_hour = {};    ///< of the day, in which it has that utilisation
+    std::string name = {};                ///< unique in its site; empty if the sheet names no cells
   };
   struct Site {
     std::string name;
@@ -42,6 +43,12 @@ struct Inventory {
   /// With every value spelt out, so that it reads back the same under any scenario.
   std::string csv() const;
 };
+
+/// A spreadsheet writes an hour as 21, as 21:00, or as 21:00:00.
+std::optional<int> hour_of_day(std::string_view text);
+inline constexpr std::string_view kNotAnHour = "but it is a whole hour from 0 to 23, as 21 or 21:00";
+inline constexpr std::string_view kNotAShare =
+    "but it is a share up to 1, or a percentage with its sign up to 100%";
 
 /// `bytes` are a CSV file's, called `name`. What it leaves out is the deployment's, or in `loads`. Throws
 /// InputError.

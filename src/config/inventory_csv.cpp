@@ -268,16 +268,11 @@ class InventoryCsv {
     value = static_cast<Enum>(found - words.begin());
   }
 
-  /// A spreadsheet writes an hour as 21:00, or as 21:00:00.
   std::optional<int> busy_hour() const {
     if (is_left_out(kBusyHour)) return std::nullopt;
-    std::string digits(field(kBusyHour));
-    while (digits.ends_with(":00")) digits.resize(digits.size() - 3);
-    std::ranges::replace(digits, ',', '.');
-    const std::optional<double> hour = text::number(digits);
-    if (!hour || *hour < 0 || *hour > 23 || *hour != std::floor(*hour))
-      fail(kBusyHour, "but it is a whole hour from 0 to 23, as 21 or 21:00");
-    return static_cast<int>(*hour);
+    const std::optional<int> hour = hour_of_day(field(kBusyHour));
+    if (!hour) fail(kBusyHour, kNotAnHour);
+    return hour;
   }
 
   Inventory::Carrier carrier() const {
@@ -306,7 +301,7 @@ class InventoryCsv {
     const std::optional<double> value = number(column, "%");
     if (!value) require_stated(column, csv_.line());
     if (!value) return slots > 0 ? std::min(loads_.at(static_cast<std::size_t>(direction)) / slots, 1.0) : 0;
-    if (*value > 1) fail(column, "but it is a share up to 1, or a percentage with its sign up to 100%");
+    if (*value > 1) fail(column, kNotAShare);
     return *value;
   }
 
@@ -359,6 +354,15 @@ class InventoryCsv {
     }
   }
 
+  /// Where the id is the key, two cells of a site may bear one name.
+  std::string cell_name(const Inventory::Site& of) const {
+    const std::string id = text::one_line(field(kCellId));
+    std::string name = field(kCell).empty() ? id : text::one_line(field(kCell));
+    const auto bears_it = [&](const Inventory::Carrier& other) { return folded(other.name) == folded(name); };
+    while (!id.empty() && std::ranges::any_of(of.carriers, bears_it)) name += " (" + id + ")";
+    return name;
+  }
+
   void refuse_unnamed_values() const {
     for (std::size_t place = 0; place < csv_.fields().size(); ++place) {
       if (!headings_.is_unnamed(place) || csv_.field(place).empty()) continue;
@@ -383,7 +387,9 @@ class InventoryCsv {
       csv_.fail(fmt::format("a radio unit has at most {} carriers: give the rest of {} another name",
                             of.carriers.size(), text::quote(of.name)));
     }
-    of.carriers.push_back(carrier());
+    Inventory::Carrier its = carrier();
+    its.name = cell_name(of);
+    of.carriers.push_back(its);
     const std::optional<double> km = number(kFibre, "km");
     if (!km) return;
     const Nanos delay = std::llround(std::min(*km, 1e6) * form::kKilometres);
@@ -414,6 +420,15 @@ class InventoryCsv {
 };
 
 }  // namespace
+
+std::optional<int> hour_of_day(std::string_view text) {
+  std::string digits(text);
+  while (digits.ends_with(":00")) digits.resize(digits.size() - 3);
+  std::ranges::replace(digits, ',', '.');
+  const std::optional<double> hour = text::number(digits);
+  if (!hour || *hour < 0 || *hour > 23 || *hour != std::floor(*hour)) return std::nullopt;
+  return static_cast<int>(*hour);
+}
 
 Inventory read_inventory(const std::string& bytes, const std::string& name, const Deployment& deployment,
                          Loads loads, const SheetGuide& guide) {

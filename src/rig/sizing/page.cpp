@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <cmath>
 
 #include "rig/sizing/summary.h"
 
@@ -16,15 +17,15 @@ constexpr const char* kStyle =
 constexpr const char* kPage = R"(<!DOCTYPE html>
 <html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
-<title>ranpool size</title><style>{style} th, td {{ text-align: left; }}</style></head><body>
+<title>ranpool size</title><style>{style} th, td {{ text-align: left; }} .card {{ overflow-x: auto; }} svg {{ width: 100%; font-size: 12px; fill: var(--faint); }}</style></head><body>
 <h1>{heading}</h1>
 <p class="verdict">{nearest}For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s, and each server's port {port_gbps:g}.</p>
 {unicast}<p class="note">{mode}. Play sized.yaml live on your own servers before you buy.</p>
+{day}<h2>Against a box at each site</h2><div class="grid"><div class="card">{comparison}</div><div class="card">{saving}</div></div>
 <h2>Confidence</h2><div class="card">{confidence}</div>
 <h2>What limits each figure</h2><div class="card">{binds}<table>
 <tr><th>figure</th><th>answer</th><th>least, without margin</th><th>limited by</th><th>evidence</th></tr>{limits}</table></div>
 <h2>What it assumed</h2><div class="card"><table>{assumed}</table></div>
-<h2>Against a box at each site</h2><div class="card">{saving}</div>
 <details><summary>Every size that was tried</summary><div class="card"><table>
 <tr><th>step</th><th>size</th><th>held</th><th>runs that held by themselves</th><th>why not</th></tr>{steps}</table></div></details>
 </body></html>
@@ -111,6 +112,84 @@ std::string saving_of(const Json& summary) {
            gain("gain_without_spare")}));
 }
 
+/// A bar for each hour, on a scale up to `top`.
+std::string bars(const Json& day, const std::function<double(const Json&)>& value_of, double top,
+                 std::string_view unit) {
+  constexpr int kLeft = 44;
+  constexpr int kStep = 22;
+  constexpr int kBase = 190;
+  constexpr int kHeight = 180;
+  std::string svg = R"(<svg viewBox="0 0 580 212" role="img" aria-label="A bar for each hour of the day">)";
+  for (int line = 0; line <= 4; ++line) {
+    svg += fmt::format(
+        R"~(<path d="M{0} {1}h{2}" stroke="var(--rule)"/><text x="{0}" y="{1}" dx="-6" dy="4" text-anchor="end">{3:g}</text>)~",
+        kLeft, kBase - line * kHeight / 4, kHours * kStep, top * line / 4);
+  }
+  for (int hour = 0; hour < kHours; ++hour) {
+    const double value = value_of(day["hours"][hour]);
+    const double height = kHeight * value / top;
+    const int x = kLeft + hour * kStep;
+    svg += fmt::format(
+        R"(<rect x="{}" y="{:.1f}" width="{}" height="{:.1f}" fill="{}"><title>{:02}:00: {:.3g}{}</title></rect>)",
+        x + 2, kBase - height, kStep - 4, height, day["worst_hour"] == hour ? "#1f5fa8" : "#a9c3e0", hour,
+        value, unit);
+    if (hour % 3 == 0)
+      svg += fmt::format(R"(<text x="{}" y="{}" text-anchor="middle">{:02}:00</text>)", x + kStep / 2,
+                         kBase + 17, hour);
+  }
+  return svg + "</svg>";
+}
+
+std::string day_in_charts(const Json& summary) {
+  const Json day = summary.value("day", Json());
+  if (day.is_null()) return "";
+  const auto work = [](const Json& hour) { return 100 * hour["work"].get<double>(); };
+  const auto link = [](const Json& hour) {
+    return std::max(hour["uplink_gbps"].get<double>(), hour["downlink_gbps"].get<double>());
+  };
+  double most = 0.01;
+  for (const Json& hour : day["hours"]) most = std::max(most, link(hour));
+  const double unit = 4 * std::pow(10, std::floor(std::log10(most / 4)));
+  return fmt::format(
+      R"(<h2>The day</h2><div class="grid"><div class="card"><h3>Work, in percent of all sites' own peaks together</h3>)"
+      R"(<p class="note">The pool is sized for {:02}:00, which has {:.0f}%.</p>{}</div>)"
+      R"(<div class="card"><h3>Shared link, in Gbit/s</h3><p class="note">The mean of its fuller direction. Bursts )"
+      R"(and the TDD pattern come on top.</p>{}</div></div>)",
+      day["worst_hour"].get<int>(), work(day["hours"][day["worst_hour"].get<int>()]),
+      bars(day, work, 100, "%"), bars(day, link, std::ceil(most / unit) * unit, " Gbit/s"));
+}
+
+/// A whole number, with its thousands apart.
+std::string grouped(const Json& number) {
+  if (number.is_null()) return "not known";
+  std::string digits = fmt::format("{:.0f}", number.get<double>());
+  for (auto at = std::ssize(digits) - 3; at > 0; at -= 3) digits.insert(at, ",");
+  return digits;
+}
+
+std::string comparison_of(const Json& summary) {
+  if (!summary.contains("comparison")) return "";
+  const Json& comparison = summary["comparison"];
+  std::string html = "<table><tr><th></th><th>the pool</th><th>boxes</th></tr>";
+  const auto line = [&](const std::string& name, const char* key) {
+    const Json boxes = comparison["boxes"].is_null() ? Json() : comparison["boxes"][key];
+    if (!comparison["pool"][key].is_null() || !boxes.is_null())
+      html += row({name, grouped(comparison["pool"][key]), grouped(boxes)});
+  };
+  line("Machines", "machines");
+  line("Cores", "cores");
+  line("Watts", "watts");
+  line("Purchase", "purchase");
+  line("Energy, a year", "energy_a_year");
+  line("Shared link, a year", "fronthaul_a_year");
+  line(fmt::format("Cost over {:g} years", comparison["years"].get<double>()), "total");
+  html += "</table>";
+  if (comparison["pool"]["total"].is_null())
+    html +=
+        R"(<p class="note">For watts and cost, give your own figures: see <code>ranpool size --help</code>.</p>)";
+  return html;
+}
+
 }  // namespace
 
 std::string page(const Json& summary, const std::vector<Step>& steps) {
@@ -137,7 +216,8 @@ std::string page(const Json& summary, const std::vector<Step>& steps) {
       arg("site_gbps", summary["site_gbps"].get<double>()), arg("confidence", confidence_of(summary)),
       arg("binds", binds_of(summary)),
       arg("mode", summary["mode"] == "estimated" ? "Estimated" : "Simulated"),
-      arg("limits", limits_of(summary)), arg("saving", saving_of(summary)), arg("steps", tried));
+      arg("limits", limits_of(summary)), arg("saving", saving_of(summary)), arg("steps", tried),
+      arg("day", day_in_charts(summary)), arg("comparison", comparison_of(summary)));
 }
 
 }  // namespace ranpool::rig::sizing

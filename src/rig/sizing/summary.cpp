@@ -168,6 +168,19 @@ void add_limits(Json& summary, const Scenario& scenario, const std::vector<std::
   compare("a server's port", "port_gbps", settings.port_gbps, "Gbit/s");
 }
 
+void add_day(Json& summary, const std::optional<Day>& day) {
+  summary["day"] = nullptr;
+  summary["assumed"]["day"] = day ? day->assumed : "Every site is at its busiest at once.";
+  if (!day) return;
+  Json hours = Json::array();
+  for (const auto& [cores, gbps] : day->hours)
+    hours.push_back({{"hour", hours.size()},
+                     {"work", ratio(cores, day->cores_of_own_peaks)},
+                     {"uplink_gbps", gbps[0]},
+                     {"downlink_gbps", gbps[1]}});
+  summary["day"] = {{"worst_hour", day->worst_hour}, {"hours", hours}};
+}
+
 void mark_as_estimate(Json& summary, Nanos run_length) {
   summary["mode"] = "estimated";
   summary["confidence"]["run_s"] = seconds(run_length);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "rig/sizing/day.h"
 #include "rig/sizing/sizing.h"
 
 namespace ranpool::rig::sizing {
@@ -14,6 +15,7 @@ nlohmann::ordered_json summarise(const Scenario& scenario, const Options& option
 /// Adds the sentences of `hidden_limits` and `deadline_limit`, and what binds.
 void add_limits(nlohmann::ordered_json& summary, const Scenario& scenario,
                 const std::vector<std::string>& limits);
+void add_day(nlohmann::ordered_json& summary, const std::optional<Day>& day);
 /// Makes it say that it comes from dry runs of this length, which assure nothing.
 void mark_as_estimate(nlohmann::ordered_json& summary, Nanos run_length);
 

@@ -1,0 +1,124 @@
+#include <fmt/format.h>
+
+#include <cmath>
+#include <map>
+#include <sstream>
+
+#include "base/error.h"
+#include "config/headings.h"
+#include "config/text.h"
+#include "rig/sizing/day.h"
+
+namespace ranpool::rig::sizing {
+namespace {
+
+namespace text = config::text;
+using config::Column;
+
+constexpr double kUnread = -1;
+
+class HourlyCsv {
+ public:
+  HourlyCsv(const Scenario& scenario, const std::string& bytes, const std::string& name)
+      : scenario_(scenario), name_(name), in_(text::as_utf8(bytes)), csv_(in_, name) {
+    for (const Inventory::Site& site : scenario.inventory.sites)
+      sites_.try_emplace(text::lower(site.name), &site - scenario.inventory.sites.data());
+    config::SheetGuide guide;
+    guide.headings[Column::kBusyHour] = "hour";
+    const auto lacks = [&](const config::Csv::Fields& fields) {
+      headings_ = config::Headings(fields, guide);
+      config::Csv::Fields missing;
+      for (const Column column : kNeeded) {
+        if (!headings_.has(column)) missing.push_back(name_of(column));
+      }
+      return missing;
+    };
+    csv_.find_header(lacks, "the columns site, hour, ul_prb_util and dl_prb_util", kNeeded.size());
+  }
+
+  HourlyLoads read() {
+    HourlyLoads loads{std::vector<std::optional<Hours>>(scenario_.settings.carriers()), ""};
+    Hours unread;
+    unread.fill({kUnread, kUnread});
+    while (csv_.next_row()) {
+      const std::optional<int> hour = config::hour_of_day(field(Column::kBusyHour));
+      if (!hour) fail(Column::kBusyHour, config::kNotAnHour);
+      const std::array row = {utilisation(Column::kUplink), utilisation(Column::kDownlink)};
+      for (const CarrierId id : carriers()) {
+        std::optional<Hours>& hours = loads.carriers[id];
+        if (!hours) hours = unread;
+        std::array<double, 2>& known = hours->at(*hour);
+        known = {std::max(known[0], row[0]), std::max(known[1], row[1])};
+      }
+    }
+    int count = 0;
+    for (CarrierId id = 0; id < loads.carriers.size(); ++id) {
+      const std::optional<Hours>& hours = loads.carriers[id];
+      if (!hours) continue;
+      ++count;
+      if (const auto* gap = std::ranges::find(*hours, unread[0]); gap != hours->end()) {
+        throw InputError(fmt::format(
+            "{}: cell {} of {} has no row for hour {}", name_, text::quote(scenario_.cell_name(id)),
+            text::quote(scenario_.site_name(scenario_.settings.site_of_carrier(id))), gap - hours->begin()));
+      }
+    }
+    if (count == 0) csv_.fail("there are no rows under the header");
+    loads.reading = fmt::format("{} carriers have their hours from {}, where each hour's highest row counts.",
+                                count, text::as_utf8(name_));
+    return loads;
+  }
+
+ private:
+  static constexpr std::array kNeeded = {Column::kSite, Column::kBusyHour, Column::kUplink,
+                                         Column::kDownlink};
+
+  static std::string_view name_of(Column column) {
+    return column == Column::kBusyHour ? "hour" : facts_of(column).name;
+  }
+  std::string_view field(Column column) const { return csv_.field(headings_.place(column)); }
+  [[noreturn]] void fail(Column column, std::string_view cause) const {
+    csv_.fail(fmt::format("{} is {}, {}", name_of(column), text::quote(field(column)), cause));
+  }
+
+  double utilisation(Column column) const {
+    std::string digits(field(column));
+    const double per_unit = std::erase(digits, '%') > 0 ? 100 : headings_.per_unit(column);
+    std::ranges::replace(digits, ',', '.');
+    const double share = text::number(text::trimmed(digits)).value_or(-1) / per_unit;
+    if (share < 0 || share > 1) fail(column, config::kNotAShare);
+    return share;
+  }
+
+  /// The row's cell, or without one all of its site's.
+  std::vector<CarrierId> carriers() const {
+    const auto site = sites_.find(text::lower(text::one_line(field(Column::kSite))));
+    if (site == sites_.end()) fail(Column::kSite, "which the scenario's sheet does not have");
+    const Column column = headings_.has(Column::kCell) ? Column::kCell : Column::kCellId;
+    const std::string cell = text::lower(text::one_line(field(column)));
+    std::vector<CarrierId> ids;
+    CarrierId id = site->second * scenario_.settings.carriers_per_site;
+    for (const Inventory::Carrier& carrier : scenario_.inventory.sites[site->second].carriers) {
+      if (cell.empty() || cell == text::lower(carrier.name)) ids.push_back(id);
+      ++id;
+    }
+    if (ids.empty()) fail(column, "which that site does not have in the scenario's sheet");
+    return ids;
+  }
+
+  const Scenario& scenario_;
+  std::string name_;
+  std::istringstream in_;
+  config::Csv csv_;
+  config::Headings headings_;
+  std::map<std::string, int> sites_;
+};
+
+}  // namespace
+
+HourlyLoads read_hourly_loads(const Scenario& scenario, const std::string& bytes, const std::string& name) {
+  if (scenario.inventory.sites.empty() || scenario.traffic.trace_rows)
+    throw InputError("--hours needs a scenario with a sheet in `cells`, and with no trace");
+  return HourlyCsv(scenario, bytes, name).read();
+}
+
+}  // namespace ranpool::rig::sizing
