@@ -31,5 +31,7 @@ What is left of the gap was not traced. Credits are not modelled: in one simulat
 No factor was fitted to close the gap.
 
 **Starting the search there.** The first version also made its "plenty" half as large again as the estimate. Where no size holds, that raised the largest pool that is tried, and a fault test ran out of time on a loaded machine. The search now only skips the steps below the estimate.
+I expected the search to get faster, and on small networks it did not: 193 CPU-seconds against 169 for 12 TDD sites, and 496 against 294 for 24 FDD sites, one run each on a loaded machine. The final runs and their growth take most of the time, and luck decides how often they grow.
+For a surge on 12 sites, the steps before them fell from 25 to 8.
 
 **Going on after a stop** needs no saved state of the search. It is deterministic, so a log of the runs' results is enough.

@@ -229,8 +229,10 @@ TEST_F(Cells, AHeadingIsReadAsItIsMeant) {
            "site,Bandwidth（MHz）,UL PRB util（％）,dl_prb_util,Fibre （m）,antennas\nA,20,45,0.7,2500,2\n",
            "SITE,Band Width MHz,ULPRBUTIL,dl-prb-util,FIBREKM,Antennas\nA,20,45%,0.7,2.5,2\n",
        }) {
+    const bool names_its_cell = std::string_view(csv).find("Cell Name") != std::string_view::npos;
     EXPECT_EQ(load(csv, {"cells_ignore=[antenna HEIGHT, Band]"}).inventory.csv(),
-              std::string(Inventory::kSavedHeader) + "\n\"A\",51,2,2.5,0.45,0.7,30,FDD,1,1,pool\n")
+              std::string(Inventory::kSavedHeader) + (names_its_cell ? ",cell" : "") +
+                  "\n\"A\",51,2,2.5,0.45,0.7,30,FDD,1,1,pool" + (names_its_cell ? ",\"A-1\"\n" : "\n"))
         << csv;
   }
   EXPECT_EQ(load("Site,Area,BW\nA,urban,20\n", {"cells_ignore=area"}).inventory.reading.text(),

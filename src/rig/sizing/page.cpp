@@ -21,7 +21,8 @@ constexpr const char* kPage = R"(<!DOCTYPE html>
 <h1>{heading}</h1>
 <p class="verdict">{nearest}For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s, and each server's port {port_gbps:g}.</p>
 {unicast}<p class="note">{mode}. Play sized.yaml live on your own servers before you buy.</p>
-{day}<h2>Against a box at each site</h2><div class="grid"><div class="card">{comparison}</div><div class="card">{saving}</div></div>
+{day}<h2>Against a box at each site</h2><div class="grid"><div class="card"><h3>With your box and your prices</h3>{comparison}</div>
+<div class="card"><h3>With boxes of just the cores that each site needs</h3>{saving}</div></div>
 <h2>Confidence</h2><div class="card">{confidence}</div>
 <h2>What limits each figure</h2><div class="card">{binds}<table>
 <tr><th>figure</th><th>answer</th><th>least, without margin</th><th>limited by</th><th>evidence</th></tr>{limits}</table></div>
