@@ -27,8 +27,8 @@ while(waiting)
 endwhile()
 
 # A target from find_package is seen only in the folder that found it, so each folder notes its own.
-get_property(waiting GLOBAL PROPERTY RANPOOL_NEEDS_api)
-set(parts api)
+get_property(waiting GLOBAL PROPERTY RANPOOL_NEEDS_du_client)
+set(parts du_client)
 set(RANPOOL_SYSTEM_LIBRARIES)
 while(waiting)
   list(POP_FRONT waiting needed)

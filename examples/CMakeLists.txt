@@ -9,3 +9,4 @@ foreach(name IN ITEMS codec import_cursors own_decoder play_iq receive_file reco
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE ranpool::ranpool)
 endforeach()
+add_subdirectory(du)

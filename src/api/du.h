@@ -93,7 +93,8 @@ struct PuschPdu : Pdu {
   /// It starts a block, and the process's last one is given up. Otherwise it is combined with the process's
   /// earlier transmissions, and must have their `tb_size`, base graph and LBRM.
   bool new_data = true;
-  bool is_msg3 = false;  ///< it is refused last
+  bool is_msg3 = false;    ///< it is refused last
+  bool held_back = false;  ///< its block has waited for the Budget, which the site counts as one refusal
   int rb_start = 0;
   int rb_size = 0;
   bool transform_precoding = false;
@@ -206,6 +207,8 @@ struct Options {
   bool poll = false;
   std::string keys;
   std::string state;
+  /// A folder on a disk, for the upper node's ledger. By default it is `upper-N.ledger` in the pool's.
+  std::string ledger;
 };
 
 /// What the pool is likely to grant of one slot's PUSCHs, over all cells. More is likely to be refused, which
@@ -238,6 +241,7 @@ class Client {
   Budget budget() const;
 
   /// Tells a grant, from a second to `Cell::pusch_lead` ahead, in any order. A UE needs no set-up or release.
+  /// Tell even one that is too late, or its retransmission is taken for one of the process's last block.
   void pusch(const PuschPdu& pdu);
   /// Hands in symbols of a PUSCH that has been told, in any order, as soon as they exist. The time from the
   /// slot's end until the last one comes out of the pool's time to decode. False if no PDU waits for them, as

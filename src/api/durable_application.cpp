@@ -88,7 +88,7 @@ void DurableApplication::import_shared(const std::filesystem::path& folder, cons
 
 DurableApplication::DurableApplication(const std::filesystem::path& folder, Receiver& receiver,
                                        const DurableOptions& options)
-    : sender_(sender_in(options)) {
+    : sender_(sender_in(options)), take_at_once_(options.take_at_once) {
   Log::prepare(folder);
   logs_ = durable::one_log(std::filesystem::absolute(folder), receiver, options.checkpoint_bytes);
 }
@@ -122,17 +122,18 @@ void DurableApplication::release(int site) {
 std::optional<std::vector<upper::Entry>> DurableApplication::ledger(int site) { return logs_->ledger(site); }
 
 void DurableApplication::deliver(const upper::Block& block, const upper::Entry& entry, Nanos /*now*/) {
-  logs_->add(call_of(Kind::kDeliver, entry, block), block.bytes);
+  if (take_at_once_) take_at_once_(block);
+  logs_->add(call_of(Kind::kDeliver, entry, block), to_log(block));
 }
 
 void DurableApplication::deliver_in_doubt(const upper::Block& block, const upper::Entry& entry,
                                           Nanos /*now*/) {
-  logs_->add(call_of(Kind::kDeliverInDoubt, entry, block), block.bytes);
+  logs_->add(call_of(Kind::kDeliverInDoubt, entry, block), to_log(block));
 }
 
 void DurableApplication::recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
                                    Nanos /*now*/) {
-  logs_->add(call_of(Kind::kRecovered, entry, block, flags), block.bytes);
+  logs_->add(call_of(Kind::kRecovered, entry, block, flags), to_log(block));
 }
 
 void DurableApplication::gap(const upper::Range& range, const upper::Entry& entry, Nanos /*now*/) {

@@ -46,6 +46,9 @@ class Receiver {
 struct DurableOptions {
   upper::Sender* sender = nullptr;  ///< of the downlink, if there is any. It is called on the pool's thread
   std::size_t checkpoint_bytes = std::size_t{64} << 20;  ///< of the log, between checkpoints
+  /// For a program that passes blocks on and cannot wait for a disk. It gets each kDeliver block at once, on
+  /// the pool's thread, and maybe again after a crash. No record then has bytes.
+  std::function<void(const upper::Block&)> take_at_once = {};
 };
 
 /// Makes the receiver of one site, each time that this node takes the site. It and each receiver are called
@@ -125,7 +128,10 @@ class DurableApplication final : public upper::Application {
   }
 
  private:
+  Bytes to_log(const upper::Block& block) const { return take_at_once_ ? Bytes{} : block.bytes; }
+
   upper::Sender& sender_;
+  std::function<void(const upper::Block&)> take_at_once_;
   bool shares_storage_ = false;
   std::unique_ptr<durable::Logs> logs_;
 };

@@ -136,8 +136,17 @@ class Affinity {
   std::vector<int> cpus_ = live::allowed_cpus();
 };
 
+void run_process(const daemon::Role& role, const AttachOptions& options) {
+  daemon::NodeProcess process(role);
+  if (!options.lend_clock) return static_cast<void>(process.run());
+  const live::Timebase timebase(process.book().epoch, process.book().time_scale);
+  options.lend_clock([&] { return process.memory().air_time(role.options.node, timebase); });
+  const std::shared_ptr<void> loan(nullptr, [&](void* /*none*/) { options.lend_clock({}); });
+  process.run();
+}
+
 template <typename Role>
-void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) {
+void attach(daemon::NodeOptions node, const AttachOptions& options, auto& part) {
   if (!node.state.empty() && !fs::is_directory(node.state) &&
       (fs::exists(node.state) || !fs::is_directory(fs::absolute(node.state / "..").lexically_normal())))
     throw InputError(
@@ -147,7 +156,7 @@ void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) 
   const Role role(node, deployment, part);
   // Every polling core reads it.
   alignas(64) std::atomic<bool> stop = false;
-  const std::stop_callback on_request(token, [&stop] { stop = true; });
+  const std::stop_callback on_request(options.stop, [&stop] { stop = true; });
   node.stop = &stop;
   if (!daemon::Visit::has_door(node.folder, node.node)) {
     // Only `ranpool run` leaves the epoch open.
@@ -155,7 +164,7 @@ void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) 
       throw InputError(fmt::format("{}: the run is over, or was not started with --outside {}",
                                    node.folder.string(), node.node.name()));
     }
-    daemon::NodeProcess(role).run();
+    run_process(role, options);
     return;
   }
 
@@ -170,7 +179,7 @@ void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) 
   const live::Descriptor unused(node.handed.wire);
   node.polls = !visit.cpus().empty();
   if (node.polls) live::run_on(visit.cpus());
-  daemon::NodeProcess(role).run();
+  run_process(role, options);
 }
 
 }  // namespace
@@ -205,21 +214,21 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
 }
 
 void Pool::run_upper(int index, upper::Application& application, const AttachOptions& options) const {
-  attach<UpperRole>(node_options(folder_, NodeKind::kUpper, index, network_.uppers, options), options.stop,
+  attach<UpperRole>(node_options(folder_, NodeKind::kUpper, index, network_.uppers, options), options,
                     application);
 }
 
 std::size_t Pool::run_site(int index, fapi::Site& site, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a radio of your own needs `decoder.kind: ldpc`");
   OwnSite own{site};
-  attach<SiteRole>(node_options(folder_, NodeKind::kSite, index, network_.sites, options), options.stop, own);
+  attach<SiteRole>(node_options(folder_, NodeKind::kSite, index, network_.sites, options), options, own);
   if (own.stop.thrown) std::rethrow_exception(own.stop.thrown);
   return own.stop.unsafe_ues;
 }
 
 void Pool::run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a decoder of your own needs `decoder.kind: ldpc`");
-  attach<ServerRole>(node_options(folder_, NodeKind::kServer, index, network_.servers, options), options.stop,
+  attach<ServerRole>(node_options(folder_, NodeKind::kServer, index, network_.servers, options), options,
                      make_decoder);
 }
 

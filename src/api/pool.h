@@ -67,6 +67,9 @@ struct AttachOptions {
   std::filesystem::path state;
   std::filesystem::path spool = {};
   std::vector<std::string> dpdk = {};
+  /// Once the node has its address, keys and state, this is given a function by which any thread can read the
+  /// node's air time. It is given an empty one before the run returns, and the first is void from then on.
+  std::function<void(std::function<Nanos()>)> lend_clock = {};
 };
 
 using MakeDecoder = std::function<std::unique_ptr<nr::CodeBlockDecoder>()>;

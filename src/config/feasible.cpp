@@ -14,8 +14,6 @@ constexpr std::int64_t kMostUsers = 4'000'000;
 constexpr Nanos kOfficeDelay = 3 * micros(5);
 /// From a slot's last sample to its last useful result. Less would not cover the poll loops' rounds.
 constexpr Nanos kLeastDecoding = micros(200);
-/// A downlink slot must be at the radio unit this long before it starts.
-constexpr Nanos kDownlinkAdvance = micros(50);
 /// Of the time for admission, for each tier of the link's dealers. With less, most deals come too late.
 constexpr Nanos kLeastPerTier = micros(200);
 
@@ -116,11 +114,11 @@ void check_timing(const protocol::Settings& s, const Values& values) {
     fail(values, {"harq.plan_lead_slots"},
          "the plan of a 15 kHz slot would come half way through it; harq.plan_lead_slots must be 1 or more");
   }
-  if (const Nanos lead = s.downlink_lead_slots * kSlotTime; lead <= s.fibre_delay + kDownlinkAdvance) {
-    fail(values, {"downlink.lead_slots", "fronthaul.distance_km"},
+  if (const Nanos lead = s.downlink_lead_slots * kSlotTime; lead <= s.fibre_delay + s.downlink_advance) {
+    fail(values, {"downlink.lead_slots", "downlink.advance_us", "fronthaul.distance_km"},
          fmt::format("a downlink slot is handed in {} us before it starts, but the fibre and the radio unit "
                      "need {} us; raise downlink.lead_slots",
-                     in_micros(lead), in_micros(s.fibre_delay + kDownlinkAdvance)));
+                     in_micros(lead), in_micros(s.fibre_delay + s.downlink_advance)));
   }
   if (const int most = protocol::most_sites_on_link(s); s.sites > most) {
     protocol::Settings wider = s;

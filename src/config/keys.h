@@ -32,7 +32,9 @@ void pool_keys(D& s, const Key& key) {
   key("radio.kept_mb", pool.kept_bytes, Number{1, 4096, 1024 * 1024});
   key("harq.deadline_us", pool.deadline, Number{1, 20'000, kMicros});
   key("harq.plan_lead_slots", pool.plan_lead_slots, Whole{0, 16});
+  key("harq.soft_state_ms", pool.soft_state_lasts, Number{10, 1000, 1000 * kMicros});
   key("downlink.lead_slots", pool.downlink_lead_slots, Whole{1, 16});
+  key("downlink.advance_us", pool.downlink_advance, Number{50, 4000, kMicros});
   key("pool.servers", pool.servers, Whole{1, 2000});
   key("pool.cores_per_server", pool.cores_per_server, Whole{1, 512});
   key("pool.shards", s.shards, Or<Whole>{"auto", {1, protocol::Settings::kMaxShards}});

@@ -51,6 +51,8 @@ struct Decoding {
   /// Set by `prepare`: that of the newest reception, on a data element, with the antennas combined. Not a
   /// number if its samples show none.
   float snr_db = std::numeric_limits<float>::quiet_NaN();
+  /// With it: how late that reception was. 0 if noise could explain it.
+  float delay_ns = 0;
 };
 
 std::size_t progress_bytes(const Pusch& pusch);

@@ -77,6 +77,10 @@ struct Settings {
   Nanos deadline = micros(2000);
   int plan_lead_slots = 2;
   int downlink_lead_slots = 3;
+  /// A radio gets a downlink slot this long before it starts.
+  Nanos downlink_advance = micros(50);
+  /// Servers forget a failed block that no plan has named for this long.
+  Nanos soft_state_lasts = millis(100);
 
   int servers = 40;
   int cores_per_server = 16;

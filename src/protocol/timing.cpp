@@ -7,7 +7,6 @@
 namespace ranpool::protocol {
 namespace {
 
-constexpr Nanos kGateLead = micros(50);
 constexpr Nanos kCopyHop = micros(40);
 
 Nanos percent(Nanos span, int share) { return std::max<Nanos>(span, 0) * share / 100; }
@@ -25,7 +24,7 @@ Timing::Timing(const Settings& settings)
       deadline(kSlotTime + settings.deadline),
       submitted(-settings.downlink_lead_slots * kSlotTime),
       downlink{},
-      gate(-kGateLead),
+      gate(-settings.downlink_advance),
       heartbeat(settings.silence / 2),
       beacon(5 * settings.silence),
       down(15 * settings.silence) {

@@ -6,6 +6,15 @@ namespace ranpool::ru {
 
 using node::Counter;
 
+namespace {
+
+/// The first slot that the gate does not pass before the present one is over.
+Slot beyond_gate(const protocol::Context& context) {
+  return slot_at(context.now) + 2 + slot_at(context.settings.downlink_advance);
+}
+
+}  // namespace
+
 DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, const Run& run,
                            const Turnover& turnover, Radio& radio)
     : context_(context),
@@ -67,8 +76,7 @@ bool DownlinkGate::answer(const node::Datagram& datagram) {
     return protocol::for_each_entry<protocol::AskAired>(payload, [&](const protocol::AskAired& ask) {
       answers_.readdress(datagram.envelope.from);
       missing_.on_question(ask);
-      // The gate passes a slot just before it starts.
-      const Slot oldest = slot_at(context_.now) + 2 - Aired::kSlots;
+      const Slot oldest = beyond_gate(context_) - Aired::kSlots;
       for (Slot slot = std::max({ask.first, first_slot_, oldest}); gate_.passed(slot); ++slot) {
         if (doubted_[slot] != slot) answers_.add(aired_[slot].slot == slot ? aired_[slot] : Aired{slot});
       }
@@ -78,8 +86,8 @@ bool DownlinkGate::answer(const node::Datagram& datagram) {
 }
 
 Nanos DownlinkGate::on_time() {
-  // The last life may have aired this slot and the next.
-  first_slot_ = std::min(first_slot_, slot_at(context_.now) + 2);
+  // The last life may have aired the slots before it.
+  first_slot_ = std::min(first_slot_, beyond_gate(context_));
   return gate_.advance(context_.now, [&](Slot slot) {
     missing_.on_gate(slot);
     Gathering& gathering = slots_[slot];

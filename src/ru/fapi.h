@@ -17,7 +17,8 @@ namespace ranpool::fapi {
 /// One transmission of one uplink block, as a whole PDU or in the short form. That stands for 14 symbols with
 /// DM-RS in 2 and 11, no UCI and a full soft buffer. A block keeps its size, base graph and LBRM for life,
 /// and all else may change. The pool combines up to four transmissions, in any order of `rv_index`, and then
-/// starts afresh.
+/// starts afresh. With whole PDUs and `block_check: crc`, the fifth to eighth are first each combined with
+/// the first three.
 struct PuschPdu {
   UserId ue = 0;  ///< a place, as an RNTI is. It gives the carrier
   Seq seq = 0;
@@ -30,6 +31,11 @@ struct PuschPdu {
   /// With this, the five fields above are not read. The pool sets its `subcarrier_spacing` and `slot`, and
   /// the calls that hand it back have those five as near to it as they can be.
   std::optional<nr::PuschPdu> whole = {};
+  /// Whether its block has waited for the site's credit, which counts as a refusal, once for each block.
+  /// Unless the MAC says, a block has if it starts while the credit is short.
+  std::optional<bool> held_back = {};
+  /// It is refused last. For a few small blocks that cannot wait, such as Msg3.
+  bool is_urgent = false;
 };
 
 /// What the pool is likely to grant of a site's next UL_TTI.request, over all of its carriers.
@@ -38,6 +44,7 @@ struct Credit {
   int antenna_prbs = 0;  ///< each PDU takes its PRBs times its carrier's receive antennas
   /// The pool has lately refused the site for want of room. Otherwise `antenna_prbs` is all of its carriers.
   bool is_short = false;
+  bool is_serving = true;  ///< false while the site joins the pool, drains or stops
 };
 
 /// All but kPass are a NACK to the UE, which sends the block again unless the MAC gives it up.
@@ -46,6 +53,12 @@ enum class TbCrcStatus : std::uint8_t {
   kFail,     ///< decoded in time, and wrong
   kRefused,  ///< the pool had no room, and no samples were taken. A UE's oldest block finds some soonest
   kMissed    ///< late, lost or never answered
+};
+
+/// Of one transmission, by its pilots.
+struct Measurement {
+  float sinr_db = 0;           ///< to 0.5 dB, of one layer with the antennas combined
+  float timing_offset_ns = 0;  ///< positive if the UE is late, and 0 if noise could explain it
 };
 
 /// One block of a downlink slot.
@@ -104,9 +117,18 @@ class Site {
   /// has an uplink slot then, and only those may have PDUs: see Network::carries.
   virtual std::span<const PuschPdu> ul_tti_request(Slot slot, Ues& ues) = 0;
   /// CRC.indication: exactly once for each PDU, by its deadline, but for those of `error_indication`.
+  /// A UE's come in the order of their slots, unless the site `takes_any_order`.
   /// Those that are open at a stop get kMissed before `run_site` returns. After a crash or an exception, take
   /// them as kMissed yourself: one that had passed gets kPass when it is scheduled again.
   virtual void crc_indication(Slot slot, const PuschPdu& pdu, TbCrcStatus status) = 0;
+  /// Whether each CRC.indication is to come as soon as it is known. A refusal or a pass may then overtake an
+  /// earlier slot's failure, which is final only at its deadline.
+  virtual bool takes_any_order() const { return false; }
+  /// Whether servers are to send measurements, which may cost them a datagram for each PDU.
+  virtual bool wants_measurements() const { return false; }
+  /// At most once for each PDU that a server has decoded, whether it passed or not. It leaves that server
+  /// before the CRC.indication's cause does, but may be lost or overtaken.
+  virtual void measurement_indication(Slot /*slot*/, UserId /*ue*/, const Measurement& /*measurement*/) {}
   /// ERROR.indication: the PDU breaks a rule, and is as if it had not been scheduled.
   virtual void error_indication(Slot slot, const PuschPdu& pdu, std::string_view reason) = 0;
   /// The upper layers have ended the place's UE. Drop it and its blocks. The next one's start at `first`, and
@@ -122,6 +144,9 @@ class Site {
   /// unacknowledged blocks. Otherwise they are ended, after all that they had acknowledged.
   virtual bool has_kept_ues() const { return false; }
 
+  /// Whether the radio has the slot's first `symbols` of an admitted PDU yet. It is asked until it has, or
+  /// the PDU is missed. Other PDUs do not wait for it.
+  virtual bool has_samples(Slot /*slot*/, UserId /*ue*/, int /*symbols*/) { return true; }
   /// Fills in an admitted PDU's resource elements, by antenna, symbol and subcarrier. There is room for all
   /// 14 symbols, and only its own are used. Not called before the
   /// slot has ended. But with `radio.hands_over: symbols` it may also be called once symbols 0 to 5 have

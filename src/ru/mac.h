@@ -51,6 +51,12 @@ class Mac {
   /// Exactly once for each planned block, unless the radio unit dies first. An ACK or a refusal is reported
   /// when it arrives. A failure is reported at the deadline, because an ACK beats it until then.
   virtual void on_outcome(const PlannedBlock& block, const Outcome& outcome) = 0;
+  /// Whether the MAC can be told of this block's ACK now. Until then the site does not take it, since no
+  /// block may be delivered on an ACK that a crash kept from its MAC.
+  virtual bool may_pass(const PlannedBlock& /*block*/) const { return true; }
+  /// As fapi::Site::wants_measurements and fapi::Site::measurement_indication.
+  virtual bool wants_measurements() const { return false; }
+  virtual void on_measurement(const PlannedBlock& /*block*/, const fapi::Measurement& /*measurement*/) {}
   /// Whether an ACK counts from its arrival. A real MAC cannot use one that it hears after the deadline, as
   /// when the site has stalled. Simulated devices live in air time, and the rig's stalls are not theirs.
   virtual bool hears_in_hindsight() const { return false; }

@@ -32,4 +32,10 @@ void count_outcome(node::Counters& counters, Slot slot, const Outcome& outcome) 
   if (outcome.end <= End::kFailed) count_latency(counters, std::max<Nanos>(outcome.t - slot_end(slot), 0));
 }
 
+void count_held_back(node::Counters& counters, const Outcome& outcome) {
+  if (outcome.end == End::kRefused) return;
+  counters.add(Counter::refused);
+  counters.add(Counter::refused_for_plan_limit);
+}
+
 }  // namespace ranpool::ru

@@ -32,6 +32,9 @@ class Radio {
   /// for once, and not before it has ended unless it `foresees`. Without `Settings::by_symbol`, all are at
   /// once.
   virtual void receive(std::span<const UplinkSection> sections) = 0;
+  /// Whether it has the slot's first `symbols`, which a real one has some time after they end. It is asked
+  /// again while a verdict could still come.
+  virtual bool has_samples(const phy::Pusch& /*pusch*/, int /*symbols*/) { return true; }
   /// A simulated radio knows its samples in advance, and may need more than the slot to work them out. It is
   /// asked early, but its samples leave the site no sooner than a real one's.
   virtual bool foresees() const { return false; }

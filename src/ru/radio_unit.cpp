@@ -82,6 +82,10 @@ class RadioUnit final : public node::Node {
           return for_each_entry<Verdict>(payload, [&](const auto& verdict) {
             return is_plausible(verdict.attempt.slot) && uplink_.on_verdict(datagram, verdict);
           });
+        case Measurement::kType:
+          return for_each_entry<Measurement>(payload, [&](const auto& measured) {
+            return is_plausible(measured.attempt.slot) && uplink_.on_measurement(measured);
+          });
         case Presence::kType:
           return for_each_entry<Presence>(
               payload, [&](const auto& presence) { chooser_.on_presence(datagram, presence); });

@@ -6,6 +6,11 @@ namespace ranpool::ru {
 
 using history::End;
 
+namespace {
+// About a symbol.
+constexpr Nanos kRadioPoll = micros(35);
+}  // namespace
+
 Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, Custody& custody)
     : context_(context),
       mac_(mac),
@@ -58,6 +63,7 @@ void Uplink::plan(Slot slot) {
   header.total = static_cast<std::uint16_t>(open.attempts.size());
   outbox_.readdress(header.pair.owner, header.pair.standby);
   outbox_.add(header);
+  if (header.total > 0 && mac_.wants_measurements()) outbox_.add(protocol::Measure{});
   protocol::Origin covering{header.run};
   for (std::uint16_t index = 0; index < header.total; ++index) {
     const PlannedBlock& block = open.attempts[index].block;
@@ -163,23 +169,42 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
   // If the clock was set back while the datagram waited, its arrival reads earlier than its cause.
   const Nanos arrived = std::max(datagram.arrived, attempt.outcome.samples_sent);
   if (verdict.ack) {
-    if (!mac_.hears_in_hindsight() &&
-        context_.now + context_.host.time_in_turn() > context_.settings.deadline_of(open->slot))
-      return true;
-    // Its user may have been ended.
-    if (!custody_.run().is_serving() || attempt.block.seq < mac_.mark(user)) return true;
-    const SiteRoll& roll = custody_.roll();
-    if (!roll.has(datagram.envelope.from) || !roll.has(verdict.other_holder)) return true;
-    // After a NACK it is the other server that has passed it.
-    if (attempt.outcome.end != End::kFailed) chooser_.on_decoding(attempt.outcome.server, true);
-    end(attempt, End::kAcked, arrived);
-    custody_.on_ack(verdict.block.block(), open->slot);
+    take_ack(*open, attempt, {verdict.block.run, {datagram.envelope.from, verdict.other_holder}, arrived});
   } else if (attempt.outcome.end == End::kMissed) {
     // Not final: the other server may have more soft state, and its ACK beats this.
     if (!verdict.in_part) chooser_.on_decoding(datagram.envelope.from, false);
     attempt.outcome.end = End::kFailed;
     attempt.outcome.t = arrived;
   }
+  return true;
+}
+
+void Uplink::take_ack(OpenSlot& open, Attempt& attempt, const Ack& ack) {
+  if (!mac_.hears_in_hindsight() &&
+      context_.now + context_.host.time_in_turn() > context_.settings.deadline_of(open.slot))
+    return;
+  const protocol::BlockId id{attempt.block.pusch.user, attempt.block.seq};
+  // Its user may have been ended.
+  if (ack.run != custody_.run().id() || !custody_.run().is_serving() || id.seq < mac_.mark(id.user)) return;
+  if (!custody_.roll().has(ack.holders.owner) || !custody_.roll().has(ack.holders.standby)) return;
+  if (!mac_.may_pass(attempt.block)) {
+    attempt.ack = ack;
+    open.has_waiting_acks = true;
+    return;
+  }
+  // After a NACK it is the other server that has passed it.
+  if (attempt.outcome.end != End::kFailed) chooser_.on_decoding(attempt.outcome.server, true);
+  end(attempt, End::kAcked, ack.arrived);
+  custody_.on_ack(id, open.slot);
+}
+
+bool Uplink::on_measurement(const protocol::Measurement& measured) {
+  OpenSlot* open = find(measured.attempt.slot);
+  if (open == nullptr) return true;
+  if (measured.attempt.index >= open->attempts.size()) return false;
+  Attempt& attempt = open->attempts[measured.attempt.index];
+  if (attempt.outcome.samples_sent != kNever && !std::exchange(attempt.is_measured, true))
+    mac_.on_measurement(attempt.block, {measured.snr.db(), static_cast<float>(measured.delay_ns)});
   return true;
 }
 
@@ -203,6 +228,10 @@ bool Uplink::receive(OpenSlot& open, std::uint8_t symbols) {
         (symbols < kSymbolsPerSlot && !attempt.section.straddles(symbols)))
       continue;
     const phy::Pusch& pusch = attempt.block.pusch;
+    if (!radio_.has_samples(pusch, symbols)) {
+      open.awaits_radio = symbols == kSymbolsPerSlot;
+      continue;
+    }
     const bool gives_way = prbs > phy::kMaxPrbs && radio_.foresees();
     if (gives_way || (!captures_.empty() && captures_.back().pusch.carrier != pusch.carrier)) end_carrier();
     if (gives_way) return false;
@@ -237,8 +266,9 @@ void Uplink::start_early(OpenSlot& open) {
 void Uplink::start_stream(OpenSlot& open) {
   open.sections = {context_.arena, open.attempts.size()};
   std::size_t count = 0;
-  for (const Attempt& attempt : open.attempts) {
-    if (attempt.samples && !attempt.ended && count < open.sections.size() &&
+  for (Attempt& attempt : open.attempts) {
+    if (attempt.symbols < kSymbolsPerSlot || std::exchange(attempt.is_streamed, true)) continue;
+    if (!attempt.ended && count < open.sections.size() &&
         custody_.keep(attempt.block, attempt.section.width, attempt.samples.bytes())) {
       open.sections[count++] = {attempt.section, attempt.samples.data(), attempt.early_symbols};
     }
@@ -258,6 +288,12 @@ Nanos Uplink::advance(OpenSlot& open) {
   const protocol::Settings& settings = context_.settings;
   const Nanos now = context_.now;
   if (open.attempts.empty()) return kNever;
+  if (std::exchange(open.has_waiting_acks, false)) {
+    for (Attempt& attempt : open.attempts) {
+      if (const auto ack = std::exchange(attempt.ack, {}); ack && !attempt.ended)
+        take_ack(open, attempt, *ack);
+    }
+  }
   // At the deadline, a surge would already have flooded the pool with seven more plans.
   if (open.undecided == 0) tell_limit(open);
   // After a stall, samples that can no longer be answered would only delay the ones that can.
@@ -276,11 +312,16 @@ Nanos Uplink::capture(OpenSlot& open) {
       works_ahead ? slot_start(open.slot) + phase_ * 3 / 4 + std::min<Nanos>(open.window.start, 0) : end;
   open.captured |= now >= due || (works_ahead && open.granted.antenna_prbs > phy::kMaxPrbs);
   if (open.captured) {
-    if (open.received == open.attempts.size()) return kNever;
+    if (open.received == open.attempts.size()) {
+      if (!open.awaits_radio) return kNever;
+      if (!open.stream.done()) return now + kRadioPoll;
+      open.received = 0;
+      open.awaits_radio = false;
+    }
     if (!receive(open, kSymbolsPerSlot)) return now;
     if (starts_early) start_early(open);
     start_stream(open);
-    return kNever;
+    return open.awaits_radio ? now + kRadioPoll : kNever;
   }
   if (!starts_early) return due;
   if (now < end + open.window.start) return std::min(due, end + open.window.start);

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/slot_ring.h"
+#include "protocol/measurement_messages.h"
 #include "protocol/sample_windows.h"
 #include "ru/custody.h"
 #include "ru/failing_carriers.h"
@@ -23,17 +24,26 @@ class Uplink {
   bool on_pace(const node::Datagram& datagram, const protocol::Pace& pace);
   bool on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal);
   bool on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict);
+  bool on_measurement(const protocol::Measurement& measured);
 
   Nanos on_time();
 
  private:
+  struct Ack {
+    RunId run = 0;
+    protocol::Pair holders;
+    Nanos arrived = 0;
+  };
   struct Attempt {
     PlannedBlock block;
     Outcome outcome;             ///< as it stands if nothing more arrives
     fronthaul::Section section;  ///< its width is 0 until it is granted
     Buffer samples;
+    std::optional<Ack> ack;          ///< that waits until the MAC `may_pass`
     std::uint8_t symbols = 0;        ///< of the slot, that the radio has given
     std::uint8_t early_symbols = 0;  ///< that are in the slot's `early` stream
+    bool is_streamed = false;
+    bool is_measured = false;
     bool ended = false;
   };
   struct OpenSlot {
@@ -44,9 +54,11 @@ class Uplink {
     std::size_t undecided = 0;
     PlanLimit::Tally granted;
     PlanLimit::Tally turned_away;
+    bool has_waiting_acks = false;
     bool limit_told = false;
-    bool captured = false;     ///< or begun to be
-    std::size_t received = 0;  ///< the attempts that the radio is through with
+    bool captured = false;      ///< or begun to be
+    std::size_t received = 0;   ///< the attempts that the radio is through with
+    bool awaits_radio = false;  ///< for some of those, which then go in a later stream
     ArenaArray<fronthaul::SectionData> sections;
     fronthaul::UplaneWriter stream;
     bool started_early = false;
@@ -68,6 +80,7 @@ class Uplink {
   Nanos capture(OpenSlot& open);
   Nanos send(OpenSlot& open);
   Nanos advance(OpenSlot& open);
+  void take_ack(OpenSlot& open, Attempt& attempt, const Ack& ack);
   void end(Attempt& attempt, history::End how, Nanos when);
   void tell_limit(OpenSlot& open);
   void close(OpenSlot& open);

@@ -33,6 +33,7 @@ class ScriptedSite final : public fapi::Site {
     if (on_end) on_end();
   }
   bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return resends; }
+  bool takes_any_order() const override { return any_order; }
   bool has_kept_ues() const override { return kept; }
   void receive(Slot /*slot*/, const PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
   void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
@@ -43,6 +44,7 @@ class ScriptedSite final : public fapi::Site {
   std::vector<std::string> errors;
   std::vector<UserId> ended;
   std::vector<fapi::TbCrcStatus> statuses;
+  bool any_order = false;
   bool kept = false;
   bool fails = false;
   bool resends = false;
@@ -182,6 +184,7 @@ TEST_F(OwnMac, ANewLifeCarriesOnWithAMacThatKeptItsUesAndOtherwiseEndsThem) {
 }
 
 TEST_F(OwnMac, TheMarkPassesAGivenUpBlockOnlyOnceItsGapIsSafeAndNeverCallsItPassed) {
+  site.any_order = true;
   const auto first = send(0);
   end(send(1), End::kFailed);
   end(send(2), End::kAcked);
@@ -277,6 +280,59 @@ TEST_F(OwnMac, ABlockThatWaitsForCreditIsNotGivenUp) {
   mac->on_credit({});
   idle(2 * fapi::Site::kPatience);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
+TEST_F(OwnMac, AForgottenBlockIsGivenUpWhileABusySitesCreditIsShort) {
+  end(plan({{3, 0, 0, 100, 9}}).at(0), End::kFailed);
+  end(send(1), End::kAcked);
+  for (const ru::PlannedBlock& block : plan({{4, 0, 0, 100, 9}, {5, 0, 100, 10, 9}}))
+    end(block, End::kFailed);
+  for (const ru::PlannedBlock& block : plan({{4, 1, 0, 10, 9}, {5, 1, 10, 10, 9}})) end(block, End::kAcked);
+  mac->on_credit({.pdus = 1, .antenna_prbs = 32, .is_short = true});
+  const auto stay_busy = [&] {
+    for (int request = 0; request < fapi::Site::kPatience + 20; ++request)
+      end(plan({{6, mac->next_seq(6), 0, 10, 9}}).at(0), End::kAcked);
+  };
+  stay_busy();
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3, 5)) << "the oldest needs no credit, and the other had enough";
+  stay_busy();
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3, 5, 4));
+}
+
+TEST_F(OwnMac, ABlockThatTheCreditHeldBackCountsAsRefusedOnce) {
+  const auto refused = [&] { return counters.get(node::Counter::refused); };
+  end(send(0), End::kFailed);
+  EXPECT_EQ(refused(), 0);
+  mac->on_credit({.pdus = 1, .antenna_prbs = 32, .is_short = true});
+  end(send(1), End::kFailed);
+  end(send(1), End::kAcked);
+  EXPECT_EQ(refused(), 1);
+  end(send(2), End::kRefused);
+  end(send(2), End::kAcked);
+  EXPECT_EQ(refused(), 2);
+  end(plan({{.ue = 3, .seq = 3, .rb_size = 10, .mcs_index = 9, .held_back = false}}).at(0), End::kAcked);
+  EXPECT_EQ(refused(), 2);
+  for (int again = 0; again < 2; ++again)
+    end(plan({{.ue = 3, .seq = 0, .rb_size = 10, .mcs_index = 9, .held_back = true}}).at(0), End::kFailed);
+  EXPECT_EQ(refused(), 3);
+  EXPECT_EQ(counters.get(node::Counter::refused_for_plan_limit), 2);
+}
+
+TEST_F(OwnMac, AUesIndicationsWaitForThoseOfItsEarlierSlots) {
+  using enum fapi::TbCrcStatus;
+  const std::array blocks = {send(0), send(1), send(2), send(3), send(4)};
+  end(blocks[2], End::kRefused);
+  EXPECT_FALSE(mac->may_pass(blocks[1]));
+  end(blocks[4], End::kRefused);
+  EXPECT_THAT(site.statuses, IsEmpty());
+  EXPECT_FALSE(site.ues->give_up(3, 2));
+  end(plan({{4, 0, 0, 10, 9}}).at(0), End::kAcked);
+  end(blocks[0], End::kFailed);
+  EXPECT_TRUE(mac->may_pass(blocks[1]));
+  end(blocks[1], End::kAcked);
+  EXPECT_THAT(site.statuses, ElementsAre(kPass, kFail, kPass, kRefused));
+  mac->finish();
+  EXPECT_THAT(site.statuses, ElementsAre(kPass, kFail, kPass, kRefused, kMissed, kRefused));
 }
 
 TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
@@ -478,6 +534,7 @@ TEST_F(OwnMac, APlacesNextUeWaitsUntilTheLastOnesDownlinkHasAired) {
 }
 
 TEST_F(OwnMac, EachPduOfAnEndedUeIsAnsweredBeforeItsEndAndNonePasses) {
+  site.any_order = true;
   const auto open = send(0);
   vacate(first_seq(1));
   plan({{3, 1, 0, 10, 9}});
@@ -506,6 +563,7 @@ TEST_F(OwnMac, AnEndThatTheMacFailedInIsToldAgain) {
 }
 
 TEST_F(OwnMac, ALifeLeavesItsOpenPdusAndItsUnsafeUesToBeTold) {
+  site.any_order = true;
   end(send(0), End::kAcked);
   send(1);
   EXPECT_FALSE(site.ues->is_safe(3));

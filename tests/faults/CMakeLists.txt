@@ -12,7 +12,7 @@ foreach(name IN ITEMS site application server)
 endforeach()
 add_library(faults_host MODULE programs/faulty_disk.c ../clock_steps/host_clock.c)
 add_custom_target(faults DEPENDS ranpool faults_site faults_application faults_server faults_host)
-add_dependencies(faults play_iq receive_file record_iq)
+add_dependencies(faults play_iq receive_file record_iq small_du)
 
 configure_file(find_tests.cmake.in find_tests.cmake @ONLY)
 set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/find_tests.cmake)

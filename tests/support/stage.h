@@ -76,7 +76,9 @@ class Stage {
   }
   std::unique_ptr<node::Node> make(NodeId id, Host& host) {
     if (id.kind() == NodeKind::kServer) return server::make_server(settings, id.index(), host);
-    if (id.kind() == NodeKind::kUpper) return upper::make_endpoint(settings, id.index(), host, application);
+    if (id.kind() == NodeKind::kUpper)
+      return upper::make_endpoint(settings, id.index(), host,
+                                  other_application != nullptr ? *other_application : application);
     if (make_site) return make_site(id.index(), host);
     return ru::make_radio_unit(settings, id.index(), host, cell(id.index()), cell(id.index()),
                                cell(id.index()).kept);
@@ -145,6 +147,7 @@ class Stage {
 
   const protocol::Settings settings;
   Application application;
+  upper::Application* other_application = nullptr;  ///< if set, in place of that
   /// Sees each datagram once for each receiver, and returns whether it gets there after the usual delay.
   std::function<bool(const Packet&, NodeId to)> passes;
   /// Sees each datagram that a living node is handed.

@@ -157,6 +157,10 @@ int FapiMac::transmission_of(const PuschPdu& pdu) {
   const phy::Pusch last = last_of(pdu.ue, open);
   const bool differs = last.pdu.rv_index != (pdu.whole ? pdu.whole->rv_index : pdu.rv_index);
   const bool adds = open.heard == Heard::kSurely || (open.heard == Heard::kMaybe && differs);
+  // A real MAC's last tries need the soft state most. Only in the end is that taken for the fault.
+  if (pdu.whole && open.as_fourth > 0 && open.as_fourth <= phy::kMaxTransmissions &&
+      deployment_.settings.carrier(last.carrier).block_check == protocol::BlockCheck::kCrc)
+    return last.transmission;
   return (last.transmission + (adds ? 1 : 0)) % phy::kMaxTransmissions;
 }
 
@@ -231,8 +235,21 @@ int FapiMac::prbs_at_most(UserId user, const Process& open) const {
   return std::min<int>(prbs != 0 ? prbs : ues_[index_of(user)].at_start.widest, most);
 }
 
+Slot FapiMac::oldest_start() {
+  Slot oldest = slot_at(kNever);
+  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
+    // A forgotten block that nothing waits for stays open, and must not shield the others.
+    for (Seq seq = mark(user), until = awaited_until(user); seq < until; ++seq) {
+      if (window(user).is_open(seq)) oldest = std::min(oldest, process(user, seq).started);
+    }
+  }
+  return oldest;
+}
+
 void FapiMac::sweep(UserId first) {
   const Requests& its = requests(first);
+  const int antennas = deployment_.settings.carrier(deployment_.settings.carrier_of(first)).antennas;
+  const Slot needs_no_credit = credit_.is_short ? oldest_start() : slot_at(kNever);
   for (UserId user = first; user < first + deployment_.settings.users_per_carrier; ++user) {
     UeWindow& own = window(user);
     if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
@@ -241,7 +258,8 @@ void FapiMac::sweep(UserId first) {
       Process& open = process(user, seq);
       const int prbs = prbs_at_most(user, open);
       // Other UEs' retransmissions may crowd a block out.
-      if (prbs > its.spare_prbs) open.idle_since = its.count;
+      if (prbs > its.spare_prbs || (open.started > needs_no_credit && prbs * antennas > spare_credit_))
+        open.idle_since = its.count;
       if (own.is_open(seq)) widest = std::max(widest, prbs);
     }
     own.widest = static_cast<std::uint16_t>(widest);
@@ -259,37 +277,43 @@ void FapiMac::sweep(UserId first) {
 void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   if (pdu.ue - first_user_ >= ues_.size())
     return site_.error_indication(slot, pdu, "the UE is not of this site");
-  if (take_untold_ack(pdu)) return site_.crc_indication(slot, pdu, TbCrcStatus::kPass);
+  if (take_untold_ack(pdu)) return indicate(slot, pdu, TbCrcStatus::kPass);
   const Settings& settings = deployment_.settings;
   const protocol::CheckedPusch checked = check_pdu(
       protocol::uplink_carrier(settings, settings.carrier_of(pdu.ue)), slot, pdu, transmission_of(pdu));
   const phy::Pusch& pusch = checked.pusch;
   std::string_view fault = fault_of_allocation(checked);
   // The MAC cannot know yet that its UE's numbers are void.
-  if (fault.empty() && window(pdu.ue).has_ended())
-    return site_.crc_indication(slot, pdu, TbCrcStatus::kRefused);
+  if (fault.empty() && window(pdu.ue).has_ended()) return indicate(slot, pdu, TbCrcStatus::kRefused);
   if (fault.empty()) fault = fault_of_block(pdu, pusch);
   if (!fault.empty()) return site_.error_indication(slot, pdu, fault);
   Process& open = process(pdu.ue, pdu.seq);
   UeWindow& own = window(pdu.ue);
-  if (pdu.seq == own.next()) {
+  const bool is_new = pdu.seq == own.next();
+  has_new_block_ |= is_new;
+  if (is_new) {
     own.widest = std::max<std::uint16_t>(own.blocks == 0 ? 0 : own.widest, pusch.pdu.rb_size);
     ++own.blocks;
     open = {};
+    open.started = slot;
   } else {
     // A UE has one PDU a slot, so a MAC that resends has passed no block over, in whatever order it goes.
     // But a block that cannot go before an older one would keep that one for ever.
     for (Seq other = open.waits_for_mark ? pdu.seq + 1 : own.mark; other < own.next(); ++other)
       process(pdu.ue, other).idle_since = requests(pdu.ue).count;
     if (!open.waits_for_mark) requests(pdu.ue).spare_prbs -= pusch.pdu.rb_size;
+    spare_credit_ -= pusch.pdu.rb_size * pusch.antennas;
   }
+  open.owes_refusal = pdu.held_back.value_or(is_new && credit_.is_short) && open.waited == 0 &&
+                      !std::exchange(open.was_held_back, true);
+  if (!site_.takes_any_order()) ues_[index_of(pdu.ue)].untold.push_back({slot, pdu});
   open.on_air = ues_[index_of(pdu.ue)].scheduled = slot;
   open.seq = pdu.seq;
   open.last = protocol::pack(pusch);
   open.is_whole = pdu.whole.has_value();
   if (plan_.empty() || plan_.back().pusch.carrier != pusch.carrier) free_from_.fill(0);
   std::ranges::fill(in_symbols_of(pusch.pdu, free_from_), pusch.pdu.rb_start + pusch.pdu.rb_size);
-  plan_.push_back({pusch, pdu.seq, open.waited});
+  plan_.push_back({pusch, pdu.seq, pdu.is_urgent ? std::uint8_t{UINT8_MAX} : open.waited});
 }
 
 std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
@@ -305,13 +329,16 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
     any = any || has_uplink(index);
   }
   if (slot < 0 || !any) return {};
+  credit_.is_serving = !barred_ && counters_.get(node::Counter::joining) == 0;
+  spare_credit_ = credit_.antenna_prbs;
+  has_new_block_ = false;
   site_.credit_indication(slot, credit_);
   // The site's own list may change under the calls that follow.
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
   for (const PuschPdu& pdu : request_) schedule(slot, pdu);
-  // A block that waits for credit has not been forgotten.
-  if (credit_.is_short) return plan_;
+  // A block that waits for credit has not been forgotten, unless the MAC has some to spare for a new one.
+  if (credit_.is_short && !has_new_block_) return plan_;
   for (int index = 0; index < settings.carriers_per_site; ++index) {
     if (!has_uplink(index)) continue;
     if (Requests& its = requests_[index]; its.uncounted > 0) {
@@ -331,7 +358,11 @@ std::size_t FapiMac::finish() {
     }
   }
   std::ranges::stable_sort(unanswered, {}, [](const auto& block) { return block.pusch.slot; });
-  for (const ru::PlannedBlock& block : unanswered) on_outcome(block, {.end = End::kMissed, .server = {}});
+  for (const ru::PlannedBlock& block : unanswered) {
+    // An earlier slot's may have let out the indication that it had.
+    if (process(block.pusch.user, block.seq).on_air != kNoSlot)
+      on_outcome(block, {.end = End::kMissed, .server = {}});
+  }
   std::size_t unsafe = 0;
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) unsafe += is_safe(user) ? 0 : 1;
   return unsafe;
@@ -345,14 +376,39 @@ PuschPdu FapiMac::pdu_at(const phy::Pusch& pusch) const {
   return pdu_of(pusch, seq, ue.processes.at(seq % Settings::kWindow).is_whole);
 }
 
+void FapiMac::indicate(Slot slot, const PuschPdu& pdu, TbCrcStatus status) {
+  const auto tell = [&](const Indication& next, TbCrcStatus its) {
+    if (Process& open = process(next.pdu.ue, next.pdu.seq); open.on_air == next.slot) open.on_air = kNoSlot;
+    site_.crc_indication(next.slot, next.pdu, its);
+  };
+  if (site_.takes_any_order()) return tell({slot, pdu}, status);
+  std::vector<Indication>& untold = ues_[index_of(pdu.ue)].untold;
+  const auto at = std::ranges::find_if(untold, [&](const Indication& its) {
+    return its.slot == slot && its.pdu.seq == pdu.seq && !its.status;
+  });
+  (at == untold.end() ? untold.emplace_back() : *at) = {slot, pdu, status};
+  while (!untold.empty()) {
+    const Indication next = untold.front();
+    if (!next.status) break;
+    untold.erase(untold.begin());
+    tell(next, *next.status);
+  }
+}
+
+bool FapiMac::may_pass(const ru::PlannedBlock& block) const {
+  const std::vector<Indication>& untold = ues_[index_of(block.pusch.user)].untold;
+  return untold.empty() || untold.front().slot == block.pusch.slot;
+}
+
 void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   const phy::Pusch& pusch = block.pusch;
   Process& open = process(pusch.user, block.seq);
-  open.on_air = kNoSlot;
   open.idle_since = requests(pusch.user).count;
   open.heard = outcome.end == End::kFailed      ? Heard::kSurely
                : outcome.samples_sent != kNever ? Heard::kMaybe
                                                 : Heard::kNot;
+  if (open.heard != Heard::kNot) ++open.as_fourth;
+  if (pusch.transmission + 1 < phy::kMaxTransmissions) open.as_fourth = 0;
   open.waits_for_mark = outcome.waits_for_mark;
   if (outcome.end == End::kAcked || outcome.end == End::kFailed) {
     for (Requests& each : requests_) each.uncounted = 0;
@@ -368,8 +424,9 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
     ++open.waited;
   }
   ru::count_outcome(counters_, pusch.slot, told);
-  site_.crc_indication(pusch.slot, pdu_of(pusch, block.seq, open.is_whole),
-                       kStatuses.at(static_cast<std::size_t>(told.end)));
+  if (std::exchange(open.owes_refusal, false)) ru::count_held_back(counters_, told);
+  indicate(pusch.slot, pdu_of(pusch, block.seq, open.is_whole),
+           kStatuses.at(static_cast<std::size_t>(told.end)));
 }
 
 bool FapiMac::give_up(UserId ue, Seq seq) {

@@ -41,6 +41,11 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::optional<std::int64_t> buffer_status() const override { return site_.buffer_status(); }
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
+  bool may_pass(const ru::PlannedBlock& block) const override;
+  bool wants_measurements() const override { return site_.wants_measurements(); }
+  void on_measurement(const ru::PlannedBlock& block, const fapi::Measurement& measurement) override {
+    site_.measurement_indication(block.pusch.slot, block.pusch.user, measurement);
+  }
   Seq mark(UserId user) const override { return window(user).mark; }
   Seq next_seq(UserId user) const override { return window(user).next(); }
   bool is_acked(UserId user, Seq seq) const override { return window(user).is_acked(seq); }
@@ -72,12 +77,21 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   struct Process {
     Slot on_air = kNoSlot;
     Seq seq = 0;
+    Slot started = kNoSlot;
     std::int64_t idle_since = 0;  ///< in its carrier's requests
     protocol::PackedPusch last;   ///< its latest transmission, which has no PRBs if there was none
     bool is_whole = false;        ///< the MAC gave that as a whole PDU
     Heard heard = Heard::kNot;
     std::uint8_t waited = 0;
+    std::uint8_t as_fourth = 0;   ///< how many have been combined with the same first three
     bool waits_for_mark = false;  ///< by its last outcome
+    bool was_held_back = false;
+    bool owes_refusal = false;  ///< for that, which is counted with this transmission's outcome
+  };
+  struct Indication {
+    Slot slot = 0;
+    fapi::PuschPdu pdu = {};
+    std::optional<fapi::TbCrcStatus> status = {};  ///< none while the transmission is open
   };
   struct Ue {
     Slot scheduled = kNoSlot;
@@ -86,6 +100,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     UeWindow at_start{};       ///< of this life, if the MAC has kept the UE
     std::uint64_t retold = 0;  ///< a bit for each process whose ACK from before that has been told again
     std::array<Process, protocol::Settings::kWindow> processes;
+    std::vector<Indication> untold;  ///< by slot, unless the site takes any order
   };
   /// A place whose next UE must not listen yet.
   struct Ending {
@@ -120,6 +135,10 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   int prbs_at_most(UserId user, const Process& open) const;
   /// Moves on those of a carrier's streams that would otherwise stand for ever.
   void sweep(UserId first);
+  /// When the oldest of the site's open blocks started that anything waits for.
+  Slot oldest_start();
+  /// Gives the CRC.indication, as soon as the UE has had those of its earlier slots.
+  void indicate(Slot slot, const fapi::PuschPdu& pdu, fapi::TbCrcStatus status);
   /// Whether an earlier life had the block acknowledged, and may have died before the MAC heard. True once.
   bool take_untold_ack(const fapi::PuschPdu& pdu);
   void schedule(Slot slot, const fapi::PuschPdu& pdu);
@@ -144,6 +163,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<Ue> ues_;
   std::vector<fapi::PuschPdu> request_;
   fapi::Credit credit_;
+  int spare_credit_ = 0;        ///< what the last request's retransmissions have left of its `antenna_prbs`
+  bool has_new_block_ = false;  ///< the last request
   std::vector<ru::PlannedBlock> plan_;
   /// By symbol, the first PRB that the plan has left free on its last carrier.
   std::array<int, kSymbolsPerSlot> free_from_{};

@@ -28,6 +28,10 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
     return samples;
   }
 
+  bool has_samples(const phy::Pusch& pusch, int symbols) override {
+    return site_.has_samples(pusch.slot, pusch.user, symbols);
+  }
+
   bool prepare(std::span<const ru::DownlinkSection> sections) override { return downlink_.prepare(sections); }
 
   void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> /*sections*/) override {

@@ -38,6 +38,13 @@ struct alignas(64) Equaliser {
   float snr;
   Track track;
 
+  /// How late the signal was, or 0 if noise could explain that.
+  float delay_ns() const {
+    constexpr float kNanosPerRadianAt15Khz = 5305.165F;  // 1 / (2 pi 30 kHz)
+    return is_flat ? 0
+                   : -track.ramp * kNanosPerRadianAt15Khz / static_cast<float>(1 << pdu.subcarrier_spacing);
+  }
+
   static constexpr std::size_t bytes(int prbs, int antennas, int layers = 1, int uci_elements = 0) {
     return sizeof(Equaliser) + sizeof(float) * Track::floats(prbs, antennas, layers) +
            sizeof(UciMap::Position) * uci_elements;

@@ -266,6 +266,7 @@ void follow_channel(const PilotPattern& pattern, std::span<PilotReadings> groups
   const float ramp =
       find_ramp(groups, pattern.combs(), without_dominance(pattern, groups, whitening).data(), snr);
   turn_readings(groups, -ramp);
+  out.ramp = ramp;
 
   // Wider spreads are tried while they do better, or while more is left over than noise: a far echo shows
   // only in the widest.

@@ -25,6 +25,8 @@ struct Track {
   /// By PilotPattern::clock.
   std::array<float, kGridSymbols> time;
   PerAntenna whitening;
+  /// The timing offset, in radians from one subcarrier to the next but one. A late signal's is negative.
+  float ramp;
   /// Takes a frequency offset's turn out of each symbol.
   std::array<Complex, kGridSymbols> correction;
   float* planes;

@@ -38,6 +38,7 @@ class FapiCell final : public ru::Mac, private fapi::Site {
   bool has_open_blocks() const override { return mac_.has_open_blocks(); }
 
  private:
+  bool takes_any_order() const override { return true; }
   void credit_indication(Slot /*slot*/, const fapi::Credit& credit) override { cell_.on_credit(credit); }
   std::span<const fapi::PuschPdu> ul_tti_request(Slot slot, fapi::Ues& ues) override;
   void crc_indication(Slot slot, const fapi::PuschPdu& pdu, fapi::TbCrcStatus status) override;

@@ -286,10 +286,7 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
   log_.commit(attempt);
 
   ru::count_outcome(counters_, attempt.slot, outcome);
-  if (attempt.held_back && outcome.end != End::kRefused) {
-    counters_.add(node::Counter::refused);
-    counters_.add(node::Counter::refused_for_plan_limit);
-  }
+  if (attempt.held_back) ru::count_held_back(counters_, outcome);
   if (outcome.end == End::kAcked) {
     increment(state_.progress.front().acked);
     unlink(block);

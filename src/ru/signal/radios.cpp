@@ -28,6 +28,9 @@ class SubcarrierRadio final : public Radio {
     }
   }
 
+  bool has_samples(const phy::Pusch& pusch, int symbols) override {
+    return front_end_->has_samples(pusch, symbols);
+  }
   bool foresees() const override { return front_end_->foresees(); }
 
   bool prepare(std::span<const DownlinkSection> sections) override { return front_end_->prepare(sections); }

@@ -17,7 +17,8 @@ class SubcarrierFrontEnd {
   /// Each antenna's 14 symbols of the allocation in turn, followed by nr::kPadding, and valid until the next
   /// call.
   virtual std::span<const nr::Iq> receive(const phy::Pusch& pusch) = 0;
-  /// As Radio::foresees.
+  /// As Radio's.
+  virtual bool has_samples(const phy::Pusch& /*pusch*/, int /*symbols*/) { return true; }
   virtual bool foresees() const { return false; }
   /// As Radio::prepare and Radio::transmit. The front end maps the blocks, if it needs their symbols.
   virtual bool prepare(std::span<const DownlinkSection> /*sections*/) { return true; }

@@ -1,6 +1,7 @@
 #include "server/uplink/decoder.h"
 
 #include "history/digest.h"
+#include "protocol/measurement_messages.h"
 #include "protocol/recovery_messages.h"
 
 namespace ranpool::server {
@@ -158,6 +159,12 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   attempt.job = nullptr;
   if (attempt.mine) parts_.admission.on_result(slot->slot);
   if (!job->completed || attempt.passed) return;
+  if (const phy::Decoding& heard = job->decoding;
+      slot->is_measured && !std::isnan(heard.snr_db + heard.delay_ns)) {
+    const auto delay = static_cast<std::int16_t>(std::clamp<float>(heard.delay_ns, INT16_MIN, INT16_MAX));
+    parts_.sites.to(*slot->site)
+        .add(protocol::Measurement{job->attempt, protocol::Snr::of(heard.snr_db), delay});
+  }
   if (is_whole && attempt.has_unkept()) {
     hand_to_site(*slot, attempt, job->block());
   } else if (job->passed) {

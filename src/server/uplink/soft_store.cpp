@@ -3,8 +3,6 @@
 namespace ranpool::server {
 namespace {
 
-// Retransmissions go first, so a block that no plan has named for this long is finished or its site is away.
-constexpr Nanos kLifetime = millis(40);
 constexpr std::size_t kChunkBytes = 56'000;
 
 }  // namespace
@@ -24,7 +22,7 @@ SoftStore::Block* SoftStore::touch(const protocol::CopyId& id) {
   Block* block = blocks_.find(id);
   if (block == nullptr) block = blocks_.insert(id);
   if (block == nullptr) return nullptr;
-  block->expires = context_.now + context_.settings.deadline + kLifetime;
+  block->expires = context_.now + context_.settings.deadline + context_.settings.soft_state_lasts;
   block->hook.unlink();
   by_age_.push_back(*block);
   return block;
@@ -32,8 +30,11 @@ SoftStore::Block* SoftStore::touch(const protocol::CopyId& id) {
 
 void SoftStore::keep(const protocol::CopyId& id, Kept kept) {
   const std::size_t transmission = kept.reception.pusch.transmission;
-  // A block starts afresh after its last transmission, and only its progress is then of use.
+  // A block starts afresh after its last transmission, and only its progress is then of use. But a standard
+  // one may have others in place of the last.
   if (transmission + 1 == phy::kMaxTransmissions) {
+    if (context_.settings.carrier(kept.reception.pusch.carrier).block_check == protocol::BlockCheck::kCrc)
+      return;
     if (Block* block = blocks_.find(id)) block->kept = {};
     return;
   }

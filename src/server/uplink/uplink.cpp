@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/prefetch.h"
+#include "protocol/measurement_messages.h"
 
 namespace ranpool::server {
 namespace {
@@ -61,6 +62,10 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
           next_entry = header.first;
           origin = {header.run};
           return true;
+        });
+      case protocol::Measure::kType:
+        return for_each_entry<protocol::Measure>(payload, [&](const protocol::Measure& measure) {
+          if (slot != nullptr) slot->is_measured = measure.is_wanted;
         });
       case protocol::Origin::kType:
         return for_each_entry<protocol::Origin>(payload,

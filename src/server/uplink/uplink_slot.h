@@ -44,6 +44,7 @@ struct UplinkSlot {
   NodeId partner;
   bool is_owner = false;
   bool site_hears_partner = true;
+  bool is_measured = false;
   std::uint16_t waiting = 0;  ///< as in its PlanHeader
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;

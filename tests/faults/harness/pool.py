@@ -53,6 +53,7 @@ class Pool:
         etcd: bool = False,
         one_host: bool = False,
         server_hosts: int = 0,
+        dus: bool = False,
         rig: Iterable[str] = (),
         configure: Iterable[Word] = (),
         start_in_s: int = 1,
@@ -60,6 +61,7 @@ class Pool:
         """Each node has a host, with a copy of the folder. With `one_host`, all share one, and loopback.
 
         With `server_hosts`, the servers are dealt in turn to so many hosts.
+        With `dus`, each upper node is on its site's host.
         `settings` are a scenario's keys. The spares are the last of their kind. The kinds in `rig`, `site` or
         `upper`, are the program's own, and leave no record. `configure` are more options for that command.
         """
@@ -73,6 +75,9 @@ class Pool:
             shared.address = "127.0.0.1"
         hosts: list[Host] = []
         for number, name in enumerate(names):
+            if dus and name.startswith("upper"):
+                hosts.append(hosts[number - sites])
+                continue
             is_dealt = 0 < server_hosts <= number < servers
             hosts.append(hosts[number - server_hosts] if is_dealt else shared or self.network.add_host(name))
         self.nodes = [Node(n, on, 22000, n.split("-")[0] in rig) for n, on in zip(names, hosts, strict=True)]

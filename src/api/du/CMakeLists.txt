@@ -1,0 +1,1 @@
+ranpool_library(du_client ranpool::api)

@@ -1,0 +1,1 @@
+ranpool_test(du ranpool::du_client ranpool::stage)
