@@ -42,8 +42,9 @@ struct LongChecks {
 
   HWY_INLINE void hear(int /*bit*/, Soft told) {
     const Magnitude size = magnitude(told);
-    second = hn::Min(second, hn::Max(least, size));
-    least = hn::Min(least, size);
+    const Magnitude lesser = hn::Min(least, size);
+    second = hn::Min(second, greater(least, size, lesser));
+    least = lesser;
     parity = hn::Xor(parity, told);
     pin(second);
     pin(parity);

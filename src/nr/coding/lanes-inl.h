@@ -24,11 +24,23 @@ using Magnitude = hn::Vec<decltype(kUnsigned)>;
 /// Unsigned, so that -128 has one.
 HWY_INLINE Magnitude magnitude(Soft value) { return hn::BitCast(kUnsigned, hn::Abs(value)); }
 
+// With 512-bit vectors, Intel's cores have two ports, and only one of them takes minima, maxima, magnitudes,
+// saturating sums and sign masks. Those are most of the decoder, so what can goes to the other.
+
+/// The greater of `a` and `b`, given the lesser.
+HWY_INLINE Magnitude greater(Magnitude a, Magnitude b, [[maybe_unused]] Magnitude lesser) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return hn::Xor3(a, b, lesser);
+#else
+  return hn::Max(a, b);
+#endif
+}
+
 /// `value`, negated in the lanes where `sign` is negative.
 HWY_INLINE Soft flip(Soft value, Soft sign) {
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  return Soft{
-      _mm512_mask_sub_epi8(value.raw, _mm512_movepi8_mask(sign.raw), _mm512_setzero_si512(), value.raw)};
+  const __m512i zero = _mm512_setzero_si512();
+  return Soft{_mm512_mask_sub_epi8(value.raw, _mm512_cmplt_epi8_mask(sign.raw, zero), zero, value.raw)};
 #elif HWY_TARGET == HWY_AVX2
   return Soft{_mm256_sign_epi8(value.raw, hn::Or(sign, hn::Set(kSoft, 1)).raw)};
 #else
