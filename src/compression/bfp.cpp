@@ -48,25 +48,39 @@ constexpr std::array<Layout, 17> kLayouts = [] {
   return layouts;
 }();
 
+/// 2 to the power of an exponent and a gain, in both halves of a word.
+constexpr auto kFactors = [] {
+  std::array<std::uint32_t, 31> factors{};
+  for (int shift = 0; shift < std::ssize(factors); ++shift) factors[shift] = 0x10001U << std::min(shift, 15);
+  return factors;
+}();
+
 template <bool NeedsTail>
-void expand_of(const std::uint8_t* bytes, int width, int prbs, int gain_shift, std::int16_t* out) {
+void expand_of(const std::uint8_t* first, int width, int prbs, int gain_shift, nr::Iq* samples,
+               BfpRuns runs) {
   const Layout& layout = kLayouts[width];
   const auto head = hn::LoadDup128(ByteTag(), layout.head.data());
   const auto tail = hn::LoadDup128(ByteTag(), layout.tail.data());
   const auto lift = hn::LoadDup128(Unsigned(), layout.lift.data());
-  for (int prb = 0; prb < prbs; ++prb, bytes += bfp_prb_bytes(width), out += kGroups * kGroupValues) {
-    const int shift = std::min((bytes[0] & 15) + gain_shift, 15);
-    for (std::size_t group = 0; group < kGroups; group += kBlocks) {
-      const auto packed = load_blocks(ByteTag(), bytes + 1 + group * width, width);
-      auto top = hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, head)) * lift;
-      if (NeedsTail) {
-        const auto third = hn::ShiftLeft<8>(hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, tail)));
-        top |= hn::MulHigh(third, lift);
+  const std::uint32_t* factors = &kFactors[gain_shift];
+  for (int run = 0; run < runs.count; ++run) {
+    const std::uint8_t* bytes = first + run * runs.bytes_apart;
+    auto* out = reinterpret_cast<std::int16_t*>(samples + run * runs.samples_apart);
+    for (int prb = 0; prb < prbs; ++prb, bytes += bfp_prb_bytes(width), out += kGroups * kGroupValues) {
+      const auto factor =
+          hn::BitCast(Unsigned(), hn::Set(hn::ScalableTag<std::uint32_t>(), factors[bytes[0] & 15]));
+      for (std::size_t group = 0; group < kGroups; group += kBlocks) {
+        const auto packed =
+            load_blocks(ByteTag(), bytes + 1 + group * width, group + 1 < kGroups ? width : 0);
+        auto top = hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, head)) * lift;
+        if (NeedsTail) {
+          const auto third = hn::ShiftLeft<8>(hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, tail)));
+          top |= hn::MulHigh(third, lift);
+        }
+        const auto mantissas =
+            hn::BitCast(Unsigned(), hn::ShiftRightSame(hn::BitCast(Signed(), top), 16 - width));
+        hn::StoreU(hn::BitCast(Signed(), mantissas * factor), Signed(), out + group * kGroupValues);
       }
-      const auto mantissas =
-          hn::BitCast(Unsigned(), hn::ShiftRightSame(hn::BitCast(Signed(), top), 16 - width));
-      hn::StoreU(hn::BitCast(Signed(), hn::ShiftLeftSame(mantissas, shift)), Signed(),
-                 out + group * kGroupValues);
     }
   }
 }
@@ -103,37 +117,53 @@ constexpr auto kWholeVectors = [] {
   return vectors;
 }();
 
-void expand_whole_vectors(const std::uint8_t* bytes, int width, int prbs, int gain_shift, std::int16_t* out) {
+void expand_whole_vectors(const std::uint8_t* first, int width, int prbs, int gain_shift, nr::Iq* samples,
+                          BfpRuns runs) {
   const Signed d;
-  const auto pick = [](const auto& order, hn::Vec<ByteTag> from) HWY_ATTR {
-    return hn::Vec<Unsigned>{
-        _mm512_maskz_permutexvar_epi8(~0ULL, hn::Load(ByteTag(), order.data()).raw, from.raw)};
+  const auto pick = [](hn::Vec<ByteTag> order, hn::Vec<ByteTag> from) HWY_ATTR {
+    return hn::Vec<Unsigned>{_mm512_maskz_permutexvar_epi8(~0ULL, order.raw, from.raw)};
   };
-  const std::array<WholeVector, kGroups> vectors = kWholeVectors[width];
+  hn::Vec<ByteTag> values[kGroups];
+  hn::Vec<ByteTag> exponents[kGroups];
+  hn::Vec<Unsigned> offsets[kGroups];
+  for (std::size_t index = 0; index < kGroups; ++index) {
+    const WholeVector& vector = kWholeVectors[width][index];
+    values[index] = hn::Load(ByteTag(), vector.bytes.data());
+    exponents[index] = hn::Load(ByteTag(), vector.exponent.data());
+    offsets[index] = hn::Load(Unsigned(), vector.offset.data());
+  }
   const auto spare_bits = hn::Set(d, 16 - width);
-  const auto gain = hn::Set(Unsigned(), gain_shift);
-  const auto most = hn::Set(Unsigned(), 15);
-  for (; prbs > 0; prbs -= 4, bytes += 4 * bfp_prb_bytes(width)) {
-    HWY_UNROLL(3)
-    for (int index = 0; index < 3; ++index, out += WholeVector::kValues) {
-      if (index == prbs) return;
-      const WholeVector& vector = vectors[index];
-      const auto packed = hn::LoadU(ByteTag(), bytes + index * bfp_prb_bytes(width));
-      const auto top = pick(vector.bytes, packed) << hn::Load(Unsigned(), vector.offset.data());
-      const auto mantissas = hn::BitCast(Unsigned(), hn::BitCast(d, top) >> spare_bits);
-      const auto shift = hn::Min((pick(vector.exponent, packed) & most) + gain, most);
-      hn::StoreU(hn::BitCast(d, mantissas << shift), d, out);
+  // By the lowest five bits of an exponent's byte, as a permutation takes them.
+  alignas(32) static constexpr std::uint8_t kExponents[] = {0, 1, 2,  3,  4,  5,  6,  7,
+                                                            8, 9, 10, 11, 12, 13, 14, 15};
+  const auto shifts =
+      hn::Min(hn::PromoteTo(d, hn::LoadDup128(hn::Half<ByteTag>(), kExponents)) + hn::Set(d, gain_shift),
+              hn::Set(d, 15));
+  for (int run = 0; run < runs.count; ++run) {
+    const std::uint8_t* bytes = first + run * runs.bytes_apart;
+    auto* out = reinterpret_cast<std::int16_t*>(samples + run * runs.samples_apart);
+    for (int left = prbs; left > 0; left -= 4, bytes += 4 * bfp_prb_bytes(width)) {
+      HWY_UNROLL(3)
+      for (int index = 0; index < 3; ++index, out += WholeVector::kValues) {
+        if (index == left) break;
+        const auto packed = hn::LoadU(ByteTag(), bytes + index * bfp_prb_bytes(width));
+        const auto mantissas = hn::BitCast(d, pick(values[index], packed) << offsets[index]) >> spare_bits;
+        const hn::Vec<Signed> shift{
+            _mm512_maskz_permutexvar_epi16(~0U, pick(exponents[index], packed).raw, shifts.raw)};
+        hn::StoreU(mantissas << shift, d, out);
+      }
     }
   }
 }
 #endif
 
-void expand(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::Iq* out) {
-  auto kernel = kLayouts[width].needs_tail ? expand_of<true> : expand_of<false>;
+void expand(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::Iq* out,
+            const BfpRuns& runs) {
 #if HWY_TARGET == HWY_AVX3_DL
-  if (width <= WholeVector::kWidest) kernel = expand_whole_vectors;
+  if (width <= WholeVector::kWidest) return expand_whole_vectors(bytes, width, prbs, gain_shift, out, runs);
 #endif
-  kernel(bytes, width, prbs, gain_shift, reinterpret_cast<std::int16_t*>(out));
+  (kLayouts[width].needs_tail ? expand_of<true> : expand_of<false>)(bytes, width, prbs, gain_shift, out,
+                                                                    runs);
 }
 
 /// For each block, in all its 32-bit lanes: the exponent for values whose bits, less their signs, are these.
@@ -252,8 +282,9 @@ void compress_bfp(std::span<const nr::Iq> samples, int width, MutableBytes out) 
   HWY_DYNAMIC_DISPATCH(compress)(samples, width, out);
 }
 
-void expand_bfp(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::Iq* out) {
-  HWY_DYNAMIC_DISPATCH(expand)(bytes, width, prbs, gain_shift, out);
+void expand_bfp(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::Iq* out,
+                const BfpRuns& runs) {
+  HWY_DYNAMIC_DISPATCH(expand)(bytes, width, prbs, gain_shift, out, runs);
 }
 
 }  // namespace ranpool::compression

@@ -14,8 +14,14 @@ const std::uint8_t* CompressedGrid::bytes_at(int antenna, int first) const {
 float CompressedGrid::quantisation() const { return compression::bfp_noise_share(width_); }
 
 void CompressedGrid::read(int first, int prbs, int gain_shift, nr::Iq* out, std::size_t stride) const {
-  for (int antenna = 0; antenna < antennas_; ++antenna)
-    compression::expand_bfp(bytes_at(antenna, first), width_, prbs, gain_shift, out + antenna * stride);
+  compression::expand_bfp(bytes_at(0, first), width_, prbs, gain_shift, out,
+                          {antennas_, antenna_prbs_ * compression::bfp_prb_bytes(width_), stride});
+}
+
+nr::PuschSamples::Place CompressedGrid::place_of(int position) const {
+  const std::size_t prb_bytes = compression::bfp_prb_bytes(width_);
+  return {reinterpret_cast<std::uintptr_t>(bytes_) + (position - first_) * prb_bytes, prb_bytes,
+          antenna_prbs_ * prb_bytes};
 }
 
 // The samples were written by another core, or long ago, so waiting for them costs more than the arithmetic.

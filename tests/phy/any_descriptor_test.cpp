@@ -176,7 +176,7 @@ TEST(Layers, PilotsThatCancelAreNotTakenForBlanked) {
   for (int block = 0; block < 20; ++block) {
     ASSERT_TRUE(link.first_try_delivers(kMaxPrbs, kMaxMcs, 30));
     const CompressedGrid grid(link.decoding().receptions[0]);
-    weighted += receiver.estimate(link.pusch().pdu, grid, memory.data()).track.is_weighted ? 1 : 0;
+    weighted += receiver.estimate(link.pusch().pdu, grid, memory.data()).filter.is_weighted ? 1 : 0;
   }
   EXPECT_LE(weighted, 5);
 }

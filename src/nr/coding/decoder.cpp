@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "nr/coding/crc.h"
 #include "nr/coding/schedule.h"
@@ -39,20 +40,30 @@ SoftBits sized(SoftBits transmission, int qm, int symbols) {
 }
 
 /// Rate recovery: sums the transmissions by position. Leaves the parity of rows after `rows` as garbage.
-void combine(const Code& code, std::uint64_t rows, int qm, int symbols,
-             std::span<const SoftBits> transmissions, std::int8_t* received) {
+/// Returns where the message's sent bits are: a lone transmission whose planes lie back to back keeps them.
+const std::int8_t* combine(const Code& code, std::uint64_t rows, int qm, int symbols,
+                           std::span<const SoftBits> transmissions, std::int8_t* received) {
   const CircularBuffer buffer(code);
   const int end = buffer.parity(std::bit_width(rows));
 
   // The usual first transmission lands on nothing, and is copied.
+  const std::int8_t* message = received + buffer.begin();
   int filled = 0;
   if (!transmissions.empty() && transmissions[0].rv == 0) {
     const SoftBits first = sized(transmissions[0], qm, symbols);
     if (buffer.begin() + first.qm * first.symbols <= buffer.end()) {
-      std::memset(received, 0, buffer.begin());
-      filled = buffer.begin();
-      for (int j = 0; j < first.qm; ++j, filled += first.symbols)
-        copy_soft_bits(first.planes + j * first.stride, first.symbols, received + filled);
+      filled = buffer.begin() + first.qm * first.symbols;
+      const int parity = buffer.parity(0);
+      if (transmissions.size() == 1 && std::cmp_equal(first.stride, first.symbols) &&
+          buffer.begin() < parity && parity <= filled) {
+        message = first.planes;
+        copy_soft_bits(message + (parity - buffer.begin()), filled - parity, received + parity);
+      } else {
+        std::memset(received, 0, buffer.begin());
+        for (int j = 0; j < first.qm; ++j)
+          copy_soft_bits(first.planes + j * first.stride, first.symbols,
+                         received + buffer.begin() + j * first.symbols);
+      }
       transmissions = transmissions.subspan(1);
     }
   }
@@ -68,6 +79,16 @@ void combine(const Code& code, std::uint64_t rows, int qm, int symbols,
       });
     }
   }
+  return message;
+}
+
+/// At graph 1's highest rates a transmission ends within the last core parity column. Row 3 meets that column
+/// first, and its checks of bits that were not sent fail by chance, however right the message is.
+int sent_checks(const Code& code, int qm, int symbols, std::span<const SoftBits> transmissions) {
+  if (code.graph != BaseGraph::k1 || transmissions.size() != 1 || transmissions[0].rv != 0) return code.z;
+  const CircularBuffer buffer(code);
+  const SoftBits only = sized(transmissions[0], qm, symbols);
+  return std::clamp(buffer.begin() + only.qm * only.symbols - buffer.parity(kCoreRows - 1), 0, code.z);
 }
 
 /// Writes kLanes / 8 bytes, the first bit of each highest.
@@ -114,9 +135,9 @@ DecodeResult decode_by(const Code& code, int qm, int symbols, std::span<const So
   const bool primes = options.stop_early && transmissions.size() == 1;
   // First, so that its routes are on their way during rate recovery.
   workspace.routes.start_block();
-  Layers<Rotation> layers(code, rows, primes, workspace);
-  combine(code, rows, qm, symbols, transmissions, workspace.received.data());
-  layers.load_beliefs();
+  Layers<Rotation> layers(code, rows, primes, sent_checks(code, qm, symbols, transmissions), workspace);
+  const std::int8_t* message = combine(code, rows, qm, symbols, transmissions, workspace.received.data());
+  layers.load_beliefs(message);
   layers.prime();
   DecodeResult result{.layers = std::popcount(rows)};
   Schedule schedule(code.z, result.layers, layers.edges(), layers.core_edges(), options);

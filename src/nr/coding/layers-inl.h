@@ -26,20 +26,52 @@ inline constexpr int kMaxReceived = 63;
 template <class Rotation>
 class Layers {
  public:
-  /// For the rows whose bits are set in `rows`. Unless it `primes`, `prime` does nothing.
-  Layers(const Code& code, std::uint64_t rows, bool primes, Decoder::Workspace& workspace)
+  /// For the rows whose bits are set in `rows`. Unless it `primes`, `prime` does nothing. The
+  /// first iteration counts only the first `sent_checks` of row 3.
+  Layers(const Code& code, std::uint64_t rows, bool primes, int sent_checks, Decoder::Workspace& workspace)
       : code_(code),
         workspace_(workspace),
         all_(workspace.routes.find(code, rows, primes, stride())),
         core_(workspace.routes.find(code, kCoreRowBits, false, stride())),
-        last_lanes_(~std::uint64_t{0} >> (64 - code.z + last_vector() * kLanes)) {}
+        lanes_(lanes_below(code.z)),
+        sent_lanes_(lanes_below(sent_checks)) {}
 
-  /// Takes the first beliefs from `workspace.received`.
-  void load_beliefs() const {
+  /// Takes the first beliefs from `message`, which starts after the punctured columns, and from the parity in
+  /// `workspace.received`.
+  HWY_FLATTEN void load_beliefs(const std::int8_t* message) const {
     const Code code = code_;
-    const std::int8_t* received = workspace_.received.data();
-    for (int at = last_vector() * kLanes; at > 0; at -= kLanes) load_vector<false>(code, received, at);
-    load_vector<Rotation::kRepeatsFirstVector>(code, received, 0);
+    const CircularBuffer buffer(code);
+    const int last = last_vector() * kLanes;
+    const int step = stride();
+    std::int8_t* home = workspace_.beliefs.data();
+    const std::int8_t* parity = &workspace_.received[buffer.parity(0)];
+    const auto load = [](const std::int8_t* from) HWY_ATTR {
+      return hn::Clamp(hn::LoadU(kSoft, from), hn::Set(kSoft, -kMaxReceived), hn::Set(kSoft, kMaxReceived));
+    };
+    const auto put = [&](auto beliefs_at) HWY_ATTR {
+      const Soft first = beliefs_at(0);
+      hn::Store(first, kSoft, home);
+      for (int at = kLanes; at <= last; at += kLanes) hn::Store(beliefs_at(at), kSoft, home + at);
+      if constexpr (Rotation::kRepeatsFirstVector) hn::StoreU(first, kSoft, home + code.z);
+      home += step;
+    };
+    for (int column = 0, left = code.message_bits; column < message_columns(code.graph);
+         ++column, left -= code.z) {
+      const auto heard = [&](int at)
+                             HWY_ATTR { return load(message + (column - kPuncturedColumns) * code.z + at); };
+      if (column >= kPuncturedColumns && left >= code.z) {
+        put(heard);
+        continue;
+      }
+      // Filler bits follow the message, and are certainly 0.
+      put([&](int at) HWY_ATTR {
+        const Soft beliefs = column >= kPuncturedColumns && at < left ? heard(at) : hn::Zero(kSoft);
+        return hn::IfThenElse(hn::FirstN(kSoft, std::clamp(left - at, 0, kLanes)), beliefs,
+                              hn::Set(kSoft, 127));
+      });
+    }
+    for (int row = 0; row < kCoreRows; ++row, parity += code.z)
+      put([&](int at) HWY_ATTR { return load(parity + at); });
   }
 
   /// The punctured columns start with no information, and until they have some no row can tell any other
@@ -98,33 +130,20 @@ class Layers {
  private:
   alignas(kVectorRoom) static constexpr std::array<std::int8_t, kMaxDegree * kLanes> kNoReplies{};
 
+  /// For each vector of a column.
+  using LaneBits = std::array<std::uint64_t, kMaxLiftingSize / kLanes>;
+
+  LaneBits lanes_below(int count) const {
+    LaneBits bits;
+    for (int vector = 0; vector <= last_vector(); ++vector, count -= kLanes)
+      bits[vector] = count > 0 ? ~std::uint64_t{0} >> std::max(64 - count, 0) : 0;
+    return bits;
+  }
+
   int last_vector() const { return Rotation::vectors(code_.z) - 1; }
   std::size_t edge_bytes() const { return (last_vector() + 1) * kLanes; }
   std::int8_t* replies_of(std::size_t edge) const { return &workspace_.replies[edge * edge_bytes()]; }
   int stride() const { return (last_vector() + (Rotation::kRepeatsFirstVector ? 2 : 1)) * kLanes; }
-
-  template <bool kRepeat>
-  HWY_INLINE void load_vector(const Code& code, const std::int8_t* received, int at) const {
-    const int step = stride();
-    std::int8_t* home = &workspace_.beliefs[at];
-    const auto load = [&](int position) HWY_ATTR {
-      return hn::Clamp(hn::LoadU(kSoft, received + at + position), hn::Set(kSoft, -kMaxReceived),
-                       hn::Set(kSoft, kMaxReceived));
-    };
-    const auto put = [&](Soft beliefs) HWY_ATTR {
-      hn::Store(beliefs, kSoft, home);
-      if constexpr (kRepeat) hn::StoreU(beliefs, kSoft, home + code.z);
-      home += step;
-    };
-    int position = 0;
-    for (; position + code.z <= code.message_bits; position += code.z) put(load(position));
-    // Filler bits follow the message, and are certainly 0.
-    for (; position < message_columns(code.graph) * code.z; position += code.z) {
-      const int known = std::clamp(code.message_bits - position - at, 0, kLanes);
-      put(hn::IfThenElse(hn::FirstN(kSoft, known), load(position), hn::Set(kSoft, 127)));
-    }
-    for (int row = 0; row < kCoreRows; ++row) put(load(CircularBuffer(code).parity(row)));
-  }
 
   /// To the punctured columns a row is a check of three bits at most: the others count as their weakest.
   template <int kPunctured>
@@ -206,7 +225,8 @@ class Layers {
     const std::int8_t* first_two = row.primed > 0 ? replies : earlier;
     const std::size_t first_two_step = row.primed > 0 ? kEdges * kLanes : earlier_step;
     std::size_t vector = last_vector();
-    std::uint64_t lanes = last_lanes_;
+    const std::uint64_t* lanes =
+        (iterations_ == 0 && row.index == kCoreRows - 1 ? sent_lanes_ : lanes_).data();
     int failed = 0;
     Checks<kEdges + (kExtension ? 1 : 0)> checks;
     Soft told[kEdges];
@@ -223,8 +243,7 @@ class Layers {
       if constexpr (kEdges > 10) pin(told[i]);
     };
     const auto close = [&]() HWY_ATTR {
-      if constexpr (!kExtension) failed += std::popcount(sign_bits(checks.parity) & lanes);
-      lanes = ~std::uint64_t{0};
+      if constexpr (!kExtension) failed += std::popcount(sign_bits(checks.parity) & lanes[vector]);
       return checks.close();
     };
     const auto answer = [&](const auto& closed, int i) HWY_ATTR {
@@ -267,7 +286,8 @@ class Layers {
   const Routes* routes_ = nullptr;  ///< of the latest iteration
   const Routes::Table* followed_ = nullptr;
   Rotation rotation_;
-  std::uint64_t last_lanes_;  ///< those of a column's last vector that are below Z
+  LaneBits lanes_;
+  LaneBits sent_lanes_;
   int iterations_ = 0;
   int core_failed_ = 0;
 };

@@ -18,6 +18,8 @@ using Floats = hn::CappedTag<float, kMaxFloatLanes>;
 using FloatVector = hn::Vec<Floats>;
 /// A lane holds one Iq.
 using Pairs = hn::Rebind<std::int32_t, Floats>;
+using PairVector = hn::Vec<Pairs>;
+using Parts = hn::Repartition<std::int16_t, Pairs>;
 inline constexpr int kFloatLanes = hn::MaxLanes(Floats());
 
 struct ComplexVector {
@@ -39,24 +41,40 @@ HWY_INLINE void store(ComplexVector value, float* re, std::size_t stride) {
   hn::StoreU(value.im, Floats(), re + stride);
 }
 
-HWY_INLINE hn::Vec<Pairs> load_pairs(const Iq* samples) {
-  const hn::Repartition<std::int16_t, Pairs> d16;
-  return hn::BitCast(Pairs(), hn::LoadU(d16, reinterpret_cast<const std::int16_t*>(samples)));
+HWY_INLINE PairVector load_pairs(const Iq* samples) {
+  return hn::BitCast(Pairs(), hn::LoadU(Parts(), reinterpret_cast<const std::int16_t*>(samples)));
 }
-HWY_INLINE ComplexVector widen(hn::Vec<Pairs> samples) {
-  return {hn::ConvertTo(Floats(), hn::ShiftRight<16>(hn::ShiftLeft<16>(samples))),
-          hn::ConvertTo(Floats(), hn::ShiftRight<16>(samples))};
+HWY_INLINE PairVector real_parts(PairVector samples) {
+  return hn::ShiftRight<16>(hn::ShiftLeft<16>(samples));
 }
-/// Rounds and saturates.
+HWY_INLINE PairVector imaginary_parts(PairVector samples) { return hn::ShiftRight<16>(samples); }
+HWY_INLINE ComplexVector widen(PairVector samples) {
+  return {hn::ConvertTo(Floats(), real_parts(samples)), hn::ConvertTo(Floats(), imaginary_parts(samples))};
+}
+
+/// Without Highway's three steps for values beyond 32 bits, which here give any result.
+HWY_INLINE PairVector nearest(FloatVector value) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return {_mm512_maskz_cvtps_epi32(0xFFFF, value.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_cvtps_epi32(value.raw)};
+#else
+  return hn::NearestInt(value);
+#endif
+}
+
+/// Each lane of `even` and then that of `odd`, rounded and saturated.
+HWY_INLINE hn::Vec<Parts> narrow(FloatVector even, FloatVector odd) {
+  alignas(16) static constexpr std::int16_t kInTurn[] = {0x0100, 0x0908, 0x0302, 0x0B0A,
+                                                         0x0504, 0x0D0C, 0x0706, 0x0F0E};
+  return hn::TableLookupBytes(hn::ReorderDemote2To(Parts(), nearest(even), nearest(odd)),
+                              hn::LoadDup128(Parts(), kInTurn));
+}
+/// Rounds and saturates, to the same size either way.
 HWY_INLINE void store(ComplexVector value, Iq* samples) {
-  const hn::Repartition<std::int16_t, Pairs> d16;
-  // Adding this leaves the nearest integer in the lowest bits.
-  const auto whole = [](FloatVector part) HWY_ATTR {
-    return hn::BitCast(Pairs(), hn::Clamp(part, all(-32767.0F), all(32767.0F)) + all(0x1.8p23F));
-  };
-  const auto pairs =
-      hn::OddEven(hn::BitCast(d16, hn::ShiftLeft<16>(whole(value.im))), hn::BitCast(d16, whole(value.re)));
-  hn::StoreU(pairs, d16, reinterpret_cast<std::int16_t*>(samples));
+  const auto limited = [](FloatVector part)
+                           HWY_ATTR { return hn::Clamp(part, all(-32767.0F), all(32767.0F)); };
+  hn::StoreU(narrow(limited(value.re), limited(value.im)), Parts(), reinterpret_cast<std::int16_t*>(samples));
 }
 
 HWY_INLINE ComplexVector operator+(ComplexVector a, ComplexVector b) { return {a.re + b.re, a.im + b.im}; }

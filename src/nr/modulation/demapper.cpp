@@ -32,24 +32,39 @@ struct Output {
   std::size_t stride;
 };
 
-/// The soft bits of I or of Q, which go to every second plane. Folding the axis about each bit's decision
+using SoftBytes = hn::Repartition<std::int8_t, Words>;
+
+/// Saturates.
+HWY_INLINE hn::Vec<SoftBytes> to_bytes(WordVector first, WordVector second) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return {_mm512_maskz_permutexvar_epi64(0xFF, _mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7),
+                                         _mm512_packs_epi16(first.raw, second.raw))};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_permute4x64_epi64(_mm256_packs_epi16(first.raw, second.raw), 0b11011000)};
+#else
+  const hn::Half<SoftBytes> half;
+  return hn::Combine(SoftBytes(), hn::DemoteTo(half, second), hn::DemoteTo(half, first));
+#endif
+}
+
+/// I or Q of two vectors of symbols. Folding the axis about each bit's decision
 /// threshold gives the distance to the next bit's. The exact max-log ratio is steeper far from a threshold,
 /// but those bits are certain already, and the decoder gains nothing from it.
-template <int Qm>
-HWY_INLINE void demap_axis(WordVector distance, WordVector step, const std::uint8_t* scrambling,
-                           std::size_t scrambling_stride, std::int8_t* out, std::size_t stride) {
-  const Words d;
-  const hn::Rebind<std::int8_t, Words> d8;
-#pragma GCC unroll 4
-  for (int below = Qm / 2 - 1; below >= 0; --below) {
-    WordVector soft = hn::MulFixedPoint15(distance, hn::Set(d, 32768 >> kSoftFractionBits));
-    if (below > 0) distance = hn::ShiftLeftSame(step, below - 1) - hn::Abs(distance);
-    soft = hn::IfThenElse(hn::LoadMaskBits(d, scrambling), hn::Neg(soft), soft);
-    hn::StoreU(hn::DemoteTo(d8, soft), d8, out);
-    scrambling += 2 * scrambling_stride;
-    out += 2 * stride;
+struct Axis {
+  WordVector first;
+  WordVector second;
+
+  HWY_INLINE void put(const std::uint8_t* scrambling, std::int8_t* out) const {
+    const SoftBytes d;
+    const WordVector unit = hn::Set(Words(), 32768 >> kSoftFractionBits);
+    const auto soft = to_bytes(hn::MulFixedPoint15(first, unit), hn::MulFixedPoint15(second, unit));
+    hn::StoreU(hn::IfThenElse(hn::LoadMaskBits(d, scrambling), hn::SaturatedSub(hn::Zero(d), soft), soft), d,
+               out);
   }
-}
+  HWY_INLINE Axis folded(const Axis& about) const {
+    return {about.first - hn::Abs(first), about.second - hn::Abs(second)};
+  }
+};
 
 /// A flat channel's symbols come straight from the samples, in 16-bit integers.
 class FlatSymbols {
@@ -90,17 +105,35 @@ struct TrackedSymbols {
 HWY_INLINE Equalised equalised_in(std::int16_t* memory, const PuschPdu& pdu, const DataElements& elements) {
   // Beside pilots, a stretch takes twice its room for a moment.
   const int room = elements.count + (pdu.has_data_beside_pilots() ? pdu.subcarriers() / 2 : 0);
-  return {memory, static_cast<std::size_t>(round_up(room * pdu.nr_of_layers, kPadding) + kPadding)};
+  return {memory + kPadding,
+          static_cast<std::size_t>(round_up(room * pdu.nr_of_layers, kPadding) + kPadding)};
 }
 
+/// From the last vector to the first, and plane by plane, so that what spills past a plane's end is
+/// overwritten.
 template <int Qm, class Source>
 HWY_INLINE void demap_from(Source source, std::size_t count, Output out) {
+  constexpr std::size_t kStep = hn::MaxLanes(SoftBytes());
   const std::size_t bits_stride = out.scrambling.stride * sizeof *out.scrambling.words;
-  for (std::size_t at = 0; at < count; at += hn::Lanes(Words())) {
-    const auto [i, q, step] = source.at(at);
+  for (std::size_t left = (count + kStep - 1) / kStep; left > 0; --left) {
+    const std::size_t at = (left - 1) * kStep;
+    const Symbols first = source.at(at);
+    const Symbols second = source.at(at + kStep / 2);
+    Axis axes[] = {{first.i, second.i}, {first.q, second.q}};
     const auto* bits = reinterpret_cast<const std::uint8_t*>(out.scrambling.words) + at / 8;
-    demap_axis<Qm>(i, step, bits, bits_stride, out.planes + at, out.stride);
-    demap_axis<Qm>(q, step, bits + bits_stride, bits_stride, out.planes + out.stride + at, out.stride);
+    std::int8_t* plane = out.planes + at;
+    HWY_UNROLL(4)
+    for (int below = Qm / 2 - 1; below >= 0; --below) {
+      HWY_UNROLL(2)
+      for (Axis& axis : axes) {
+        axis.put(bits, plane);
+        bits += bits_stride;
+        plane += out.stride;
+        if (below > 0)
+          axis = axis.folded(
+              {hn::ShiftLeftSame(first.step, below - 1), hn::ShiftLeftSame(second.step, below - 1)});
+      }
+    }
   }
 }
 
@@ -169,7 +202,7 @@ HWY_EXPORT(silent_symbols);
 
 Demapper::Demapper(const PuschCapability& capability)
     : scrambling_(8 * plane_words(kMaxElements * capability.layers)),
-      equalised_(3 * (kMaxElements * capability.layers + 2 * kPadding)),
+      equalised_(3 * (kMaxElements * capability.layers + 2 * kPadding) + kPadding),
       transformed_(capability.transform_precoding ? 2 * kTransformStride : 0) {
   prepare_gold_tables();
   if (capability.transform_precoding) prepare_transforms();

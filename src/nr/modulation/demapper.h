@@ -4,6 +4,7 @@
 
 #include "nr/modulation/aligned_vector.h"
 #include "nr/modulation/equaliser.h"
+#include "nr/modulation/pusch_samples.h"
 
 namespace ranpool::nr {
 
@@ -11,10 +12,10 @@ namespace ranpool::nr {
 struct DataElements {
   int first = 0;
   int count = 0;
-  /// The subcarriers of their stretches back to back, at the first antenna. Each next one's are `stride`
-  /// later. They are shifted by the equaliser's gain, and followed by kPadding.
-  const Iq* samples = nullptr;
-  std::size_t stride = 0;
+  const PuschSamples* source = nullptr;
+  /// On a flat channel their samples, shifted by the equaliser's gain and followed by kPadding. Otherwise the
+  /// memory of a SampleWindow.
+  Iq* samples = nullptr;
 };
 
 /// Equalises, demaps and descrambles. An instance is one thread's scratch memory, and only the constructor
@@ -25,8 +26,8 @@ class Demapper {
 
   explicit Demapper(const PuschCapability& capability);
 
-  /// Writes qm planes as the decoder takes them, with the layers of each element in turn. `stride` leaves
-  /// kPadding after each. The soft bits of `silent` symbols are 0.
+  /// Writes qm planes as the decoder takes them, with the layers of each element in turn. They may
+  /// lie back to back, with kPadding after the last. The soft bits of `silent` symbols are 0.
   void demap(const Equaliser& equaliser, const DataElements& elements, SymbolMask silent, std::int8_t* planes,
              std::size_t stride);
 

@@ -67,7 +67,9 @@ void make_flat(int qm, Complex channel, float noise, Equaliser& out) {
 }  // namespace
 
 Estimator::Estimator(int layers)
-    : readings_(layers > 2 ? PilotReadings::kMost : kMaxAntennas), tracker_(layers) {
+    : readings_(layers > 2 ? PilotReadings::kMost : kMaxAntennas),
+      tracker_(layers),
+      planes_(Track::floats(kMaxGridPrbs, kMaxAntennas, layers)) {
   prepare_gold_tables();
 }
 
@@ -75,10 +77,10 @@ const Equaliser& Estimator::estimate(const PuschPdu& pdu, const PilotSamples& pi
                                      float quantisation, void* memory) {
   const PilotPattern pattern = read_pilots(pdu, pilots, readings_.data());
   auto* equaliser = new (memory) Equaliser;
-  auto* planes = reinterpret_cast<float*>(equaliser + 1);
+  auto* rows = reinterpret_cast<MatchedFilter::Row*>(equaliser + 1);
   equaliser->pdu = pdu;
   if (pdu.uci.coded_bits() > 0) {
-    float* after = planes + Track::floats(pdu.rb_size, pilots.antennas, pdu.nr_of_layers);
+    auto* after = rows + MatchedFilter::most_rows(pdu.rb_size, pilots.antennas, pdu.nr_of_layers);
     equaliser->uci = UciMap(pdu, reinterpret_cast<UciMap::Position*>(after));
   }
 
@@ -93,9 +95,12 @@ const Equaliser& Estimator::estimate(const PuschPdu& pdu, const PilotSamples& pi
     make_flat(pdu.qam_mod_order, first.sum / static_cast<float>(first.count), *noise, *equaliser);
   } else {
     equaliser->gain_shift = 0;
-    equaliser->track.planes = planes;
+    Track track;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    track.planes = planes_.data();
     equaliser->snr = tracker_.follow(pattern, std::span(readings_).first(pilots.antennas * pattern.groups()),
-                                     quantisation, strip, equaliser->track);
+                                     quantisation, strip, track);
+    equaliser->filter.rows = rows;
+    make_matched_filter(track, pdu.nr_of_layers, equaliser->filter);
   }
   return *equaliser;
 }

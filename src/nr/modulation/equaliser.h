@@ -4,6 +4,7 @@
 #include <span>
 
 #include "nr/coding/decoder.h"
+#include "nr/modulation/matched_filter.h"
 #include "nr/modulation/robust_tracker.h"
 #include "nr/modulation/uci.h"
 #include "nr/modulation/validator.h"
@@ -17,7 +18,7 @@ inline constexpr int kSoftFractionBits = 3;
 constexpr float soft_slope(int qm) { return 4 * kLlrScale * unit_level(qm); }
 
 /// What the demapper needs to know of a transmission, its channel and its noise. It starts a region of
-/// `bytes`, whose rest holds the track's planes and the UCI's positions.
+/// `bytes`, whose rest holds the filter's rows and the UCI's positions.
 struct alignas(64) Equaliser {
   /// A sample times the conjugate of (re, im), in Q15, is in the units of soft bits, and there neighbouring
   /// levels are `step` apart.
@@ -31,12 +32,12 @@ struct alignas(64) Equaliser {
   UciMap uci;
   /// Samples are to be shifted left by this much, which brings a flat channel's to about 13 bits.
   std::int16_t gain_shift;
-  /// One antenna, whose channel is the same on every element: `flat` holds, and otherwise `track`.
+  /// One antenna, whose channel is the same on every element: `flat` holds, and otherwise `filter`.
   bool is_flat;
   Flat flat;
   /// Of one layer on a data element, with the antennas combined.
   float snr;
-  Track track;
+  MatchedFilter filter;
 
   /// How late the signal was, or 0 if noise could explain that.
   float delay_ns() const {
@@ -46,7 +47,7 @@ struct alignas(64) Equaliser {
   }
 
   static constexpr std::size_t bytes(int prbs, int antennas, int layers = 1, int uci_elements = 0) {
-    return sizeof(Equaliser) + sizeof(float) * Track::floats(prbs, antennas, layers) +
+    return sizeof(Equaliser) + sizeof(MatchedFilter::Row) * MatchedFilter::most_rows(prbs, antennas, layers) +
            sizeof(UciMap::Position) * uci_elements;
   }
   static constexpr std::size_t bytes(const PuschPdu& pdu, int antennas) {
@@ -70,6 +71,7 @@ class Estimator {
  private:
   AlignedVector<PilotReadings> readings_;
   RobustTracker tracker_;
+  AlignedVector<float> planes_;
 };
 
 }  // namespace ranpool::nr

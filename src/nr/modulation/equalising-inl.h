@@ -7,9 +7,8 @@
 #define RANPOOL_NR_MODULATION_EQUALISING_INL_H
 #endif
 
-#include "nr/modulation/combining-inl.h"
 #include "nr/modulation/demapper.h"
-#include "nr/modulation/separation-inl.h"
+#include "nr/modulation/matching-inl.h"
 #include "nr/modulation/stretches.h"
 #include "nr/modulation/transform_precoding.h"
 
@@ -32,53 +31,53 @@ struct Equalised {
   Equalised operator+(int values) const { return {first + values, stride}; }
 };
 
-/// Brings one symbol's matched samples and gains to those units.
+/// Brings matched samples and gains to those units.
 class SoftScale {
  public:
-  using Narrow = hn::Rebind<std::int16_t, Floats>;
-  using Values = std::array<hn::Vec<Narrow>, 3>;
+  HWY_INLINE SoftScale(int qm, float confidence)
+      : per_level_(kMost / unit_level(qm)),
+        per_noise_(kMaxTrackedSoftBit / (confidence * soft_slope(qm) * unit_level(qm))) {}
 
-  HWY_INLINE SoftScale(int qm, float confidence, float noise, Complex correction)
-      : back_(all(correction)),
-        least_(all(noise / (confidence * soft_slope(qm) * (1 << kSoftFractionBits)))),
-        per_power_(all(unit_level(qm) * (1 / (kMaxTrackedSoftBit * (1 << kSoftFractionBits))))),
-        spacing_(all(2 * unit_level(qm))) {}
-
-  HWY_INLINE Values operator()(ComplexVector matched, FloatVector gain) const {
-    const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least_, gain * per_power_));
-    const ComplexVector value = matched * back_ * weight;
-    return {narrow(value.re), narrow(value.im), narrow(gain * spacing_ * weight)};
-  }
-
-  HWY_INLINE void put(ComplexVector matched, FloatVector gain, Equalised out) const {
-    const Values values = (*this)(matched, gain);
-    for (int plane = 0; plane < 3; ++plane)
-      hn::StoreU(values[plane], Narrow(), out.first + plane * out.stride);
+  HWY_INLINE void start_symbol(float noise, Complex correction) {
+    back_ = all(correction) * all(per_level_);
+    least_ = all(noise) * all(per_noise_);
   }
 
   template <int Layers>
   HWY_INLINE void put(const Separated<Layers>& layers, Equalised out) const {
-    Values each[Layers];
-    for (int layer = 0; layer < Layers; ++layer)
-      each[layer] = (*this)(layers.matched[layer], layers.gain[layer]);
-    for (int at = 0; at < 3; ++at) {
-      std::int16_t* to = out.first + at * out.stride;
-      if constexpr (Layers == 2) hn::StoreInterleaved2(each[0][at], each[1][at], Narrow(), to);
-      if constexpr (Layers == 3) hn::StoreInterleaved3(each[0][at], each[1][at], each[2][at], Narrow(), to);
-      if constexpr (Layers == 4)
-        hn::StoreInterleaved4(each[0][at], each[1][at], each[2][at], each[3][at], Narrow(), to);
+    FloatVector planes[3][Layers];
+    HWY_UNROLL(4)
+    for (int layer = 0; layer < Layers; ++layer) {
+      const FloatVector gain = layers.gain[layer];
+      const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least_ * layers.scale[layer], gain));
+      const ComplexVector value = layers.matched[layer] * back_ * weight;
+      planes[0][layer] = value.re;
+      planes[1][layer] = value.im;
+      planes[2][layer] = gain * all(2 * kMost) * weight;
     }
+    HWY_UNROLL(3)
+    for (int plane = 0; plane < 3; ++plane) interleave(planes[plane], out.first + plane * out.stride);
   }
 
  private:
-  static HWY_INLINE hn::Vec<Narrow> narrow(FloatVector value) {
-    return hn::DemoteTo(Narrow(), hn::NearestInt(value));
+  /// What level 1 comes to at the most.
+  static constexpr float kMost = kMaxTrackedSoftBit * (1 << kSoftFractionBits);
+
+  template <int Layers>
+  static HWY_INLINE void interleave(const FloatVector (&layers)[Layers], std::int16_t* out) {
+    const hn::Rebind<std::int16_t, Floats> d;
+    const auto of = [&](int layer) HWY_ATTR { return hn::DemoteTo(d, nearest(layers[layer])); };
+    if constexpr (Layers == 1) hn::StoreU(of(0), d, out);
+    if constexpr (Layers == 2) hn::StoreU(narrow(layers[0], layers[1]), Parts(), out);
+    if constexpr (Layers == 3) hn::StoreInterleaved3(of(0), of(1), of(2), d, out);
+    if constexpr (Layers == 4) hn::StoreInterleaved4(of(0), of(1), of(2), of(3), d, out);
   }
 
+  float per_level_;
+  float per_noise_;
   ComplexVector back_;
+  /// The gain at which a soft bit reaches its limit.
   FloatVector least_;
-  FloatVector per_power_;
-  FloatVector spacing_;
 };
 
 /// In place. `Element` is as wide as one element's values on all layers.
@@ -93,76 +92,83 @@ HWY_INLINE void keep_odd_subcarriers(int elements, Equalised values) {
   }
 }
 
-template <int Layers>
-HWY_NOINLINE void equalise_layers(const Equaliser& equaliser, const DataElements& elements, Equalised out) {
-  const Track& track = equaliser.track;
+/// A stretch that starts within a vector takes all of it, so `out` needs kPadding before it too.
+template <int Layers, bool Drifts>
+HWY_NOINLINE HWY_FLATTEN void equalise_layers(const Equaliser& equaliser, const DataElements& elements,
+                                              Equalised out) {
+  const MatchedFilter& filter = equaliser.filter;
   const int qm = equaliser.pdu.qam_mod_order;
-  const Iq* samples = elements.samples;
+  SoftScale scale(qm, kTrackedConfidence[qm / 2 - 1]);
+  SampleWindow window(equaliser.pdu, *elements.source, elements.samples);
   for (Stretches stretches(equaliser.pdu, elements.first, elements.count); !stretches.done();) {
     const Stretch stretch = stretches.next();
     const int symbol = stretch.symbol;
-    const SoftScale scale(qm, kTrackedConfidence[qm / 2 - 1], track.noise[symbol], track.correction[symbol]);
-    if constexpr (Layers == 1) {
-      combine(track, symbol, stretch.first_subcarrier, stretch.subcarriers, samples, elements.stride,
-              [=](int index, ComplexVector matched, FloatVector gain, FloatVector /*full_gain*/)
-                  HWY_ATTR { scale.put(matched, gain, out + index); });
-    } else {
-      separate<Layers>(track, symbol, stretch.first_subcarrier, stretch.subcarriers, samples, elements.stride,
-                       [=](int index, const Separated<Layers>& layers)
-                           HWY_ATTR { scale.put(layers, out + index * Layers); });
+    const int lead = stretch.first_subcarrier & (kFloatLanes - 1);
+    const FloatVector noise = all(filter.noise[symbol]);
+    scale.start_symbol(filter.noise[symbol], filter.correction[symbol]);
+    for (int at = -lead; at < stretch.subcarriers;) {
+      const int end = std::min(at + SampleWindow::kSubcarriers, stretch.subcarriers);
+      Matching<Layers, Drifts> matching(filter, window, symbol, stretch.first_subcarrier + at, end - at);
+      for (; at < end; at += kFloatLanes) scale.put(matching.next().solve(noise), out + at * Layers);
     }
     if (Layers <= 2 && stretch.elements < stretch.subcarriers)
       keep_odd_subcarriers<std::conditional_t<Layers == 1, std::int16_t, std::int32_t>>(stretch.elements,
                                                                                         out);
-    samples += stretch.subcarriers;
     out = out + stretch.elements * Layers;
   }
 }
 
 /// An MMSE equaliser on each subcarrier, and then the inverse DFT, which spreads the errors evenly over the
 /// symbol. `memory` has room for two padded symbols.
-inline HWY_NOINLINE void equalise_transformed(const Equaliser& equaliser, const DataElements& elements,
-                                              Complex* memory, Equalised out) {
-  const Track& track = equaliser.track;
-  const int qm = equaliser.pdu.qam_mod_order;
-  const int row = track.subcarriers;
+template <bool Drifts>
+HWY_NOINLINE void equalise_transformed(const Equaliser& equaliser, const DataElements& elements,
+                                       Complex* memory, Equalised out) {
+  const MatchedFilter& filter = equaliser.filter;
+  const int row = equaliser.pdu.subcarriers();
+  SoftScale scale(equaliser.pdu.qam_mod_order, 1);
   Complex* spread = memory;
   Complex* sent = memory + Demapper::kTransformStride;
-  const Iq* samples = elements.samples;
+  SampleWindow window(equaliser.pdu, *elements.source, elements.samples);
   for (Stretches stretches(equaliser.pdu, elements.first, elements.count); !stretches.done();) {
     const Stretch stretch = stretches.next();
-    const FloatVector noise = all(track.noise[stretch.symbol]);
+    const FloatVector noise = all(filter.noise[stretch.symbol]);
     FloatVector errors = all(0.0F);
-    combine(track, stretch.symbol, 0, row, samples, elements.stride,
-            [&](int index, ComplexVector matched, FloatVector gain, FloatVector /*full_gain*/) HWY_ATTR {
-              const FloatVector weight = all(1.0F) / (gain + noise);
-              const ComplexVector value = matched * weight;
-              hn::StoreInterleaved2(value.re, value.im, Floats(), reinterpret_cast<float*>(spread + index));
-              errors += hn::IfThenElseZero(hn::FirstN(Floats(), std::min(row - index, kFloatLanes)),
-                                           noise * weight);
-            });
+    Matching<1, Drifts> matching(filter, window, stretch.symbol, 0, row);
+    for (int at = 0; at < row; at += kFloatLanes) {
+      const NormalEquations<1> heard = matching.next();
+      const FloatVector weight = all(1.0F) / (heard.diagonal[0] + noise);
+      const ComplexVector value = heard.right[0] * weight;
+      hn::StoreInterleaved2(value.re, value.im, Floats(), reinterpret_cast<float*>(spread + at));
+      errors += hn::IfThenElseZero(hn::FirstN(Floats(), std::min(row - at, kFloatLanes)), noise * weight);
+    }
     undo_transform(row / kSubcarriersPerPrb, spread, sent);
     // What was sent comes out times `1 - error`, with that times `error` of noise.
     const float error = total(errors) / row;
-    const SoftScale scale(qm, 1, error,
-                          track.correction[stretch.symbol] / std::sqrt(static_cast<float>(row)));
+    scale.start_symbol(error, filter.correction[stretch.symbol] / std::sqrt(static_cast<float>(row)));
     for (int at = 0; at < stretch.elements; at += kFloatLanes) {
       ComplexVector value;
       hn::LoadInterleaved2(Floats(), reinterpret_cast<const float*>(sent + stretch.skipped + at), value.re,
                            value.im);
-      scale.put(value, all(std::max(1 - error, 0.0F)), out + at);
+      scale.put(Separated<1>{{value}, {all(std::max(1 - error, 0.0F))}, {all(1.0F)}}, out + at);
     }
-    samples += row;
     out = out + stretch.elements;
   }
 }
 
+template <bool Drifts>
+HWY_INLINE void equalise_of(const Equaliser& equaliser, const DataElements& elements, Complex* memory,
+                            Equalised out) {
+  if (equaliser.pdu.transform_precoding)
+    return equalise_transformed<Drifts>(equaliser, elements, memory, out);
+  static constexpr std::array kByLayers = {equalise_layers<1, Drifts>, equalise_layers<2, Drifts>,
+                                           equalise_layers<3, Drifts>, equalise_layers<4, Drifts>};
+  kByLayers[equaliser.pdu.nr_of_layers - 1](equaliser, elements, out);
+}
+
 HWY_INLINE void equalise(const Equaliser& equaliser, const DataElements& elements, Complex* memory,
                          Equalised out) {
-  if (equaliser.pdu.transform_precoding) return equalise_transformed(equaliser, elements, memory, out);
-  static constexpr std::array kByLayers = {equalise_layers<1>, equalise_layers<2>, equalise_layers<3>,
-                                           equalise_layers<4>};
-  kByLayers[equaliser.pdu.nr_of_layers - 1](equaliser, elements, out);
+  equaliser.filter.tile.drifts ? equalise_of<true>(equaliser, elements, memory, out)
+                               : equalise_of<false>(equaliser, elements, memory, out);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE

@@ -28,30 +28,13 @@ GridStrip read_strip(const PuschPdu& pdu, const PuschSamples& samples, Iq* out) 
   return {out, first * kSubcarriersPerPrb, static_cast<int>(row), row, stride, symbols};
 }
 
-/// Counts through the subcarriers of all symbols that have data.
-struct SubcarrierRange {
-  int first;
-  int count;
-};
-
-SubcarrierRange subcarriers_of(const PuschPdu& pdu, const DataElements& elements) {
-  if (!pdu.has_data_beside_pilots() && !pdu.transform_precoding) return {elements.first, elements.count};
-  Stretches stretches(pdu, elements.first, elements.count);
-  const Stretch first = stretches.next();
-  const int symbols_before = std::popcount(pdu.data_symbols() & ((1U << first.symbol) - 1));
-  SubcarrierRange range{symbols_before * pdu.subcarriers() + first.first_subcarrier, first.subcarriers};
-  while (!stretches.done()) range.count += stretches.next().subcarriers;
-  return range;
-}
-
-/// Reads whole PRBs, and each run of neighbouring symbols at once. Sets `elements.samples` and its stride.
-void read_elements(const Equaliser& equaliser, const PuschSamples& samples, Iq* out, DataElements& elements) {
+/// Of a flat channel, which has one antenna. Reads whole PRBs, and each run of neighbouring symbols at once.
+/// Returns where the first element is.
+Iq* read_elements(const Equaliser& equaliser, const PuschSamples& samples, Iq* out,
+                  const DataElements& elements) {
   const int prbs = equaliser.pdu.rb_size;
-  const SubcarrierRange range = subcarriers_of(equaliser.pdu, elements);
-  const int begin = range.first / kSubcarriersPerPrb;
-  const int end = divide_up(range.first + range.count, kSubcarriersPerPrb);
-  elements.samples = out + range.first % kSubcarriersPerPrb;
-  elements.stride = padded((end - begin) * kSubcarriersPerPrb);
+  const int begin = elements.first / kSubcarriersPerPrb;
+  const int end = divide_up(elements.first + elements.count, kSubcarriersPerPrb);
   SymbolMask left = equaliser.pdu.data_symbols();
   int next = 0;
   for (int run_start = 0; run_start < end;) {
@@ -61,7 +44,7 @@ void read_elements(const Equaliser& equaliser, const PuschSamples& samples, Iq* 
     const int to = std::min(end, run_start + run * prbs);
     if (from < to) {
       samples.read(symbol * prbs + from - run_start, to - from, equaliser.gain_shift,
-                   out + (from - begin) * kSubcarriersPerPrb, elements.stride);
+                   out + (from - begin) * kSubcarriersPerPrb, 0);
     }
     next = symbol * prbs + to - run_start;
     run_start += run * prbs;
@@ -70,6 +53,7 @@ void read_elements(const Equaliser& equaliser, const PuschSamples& samples, Iq* 
   // The next code block's, while this one is decoded.
   if (next < (equaliser.pdu.start_symbol_index + equaliser.pdu.nr_of_symbols) * prbs)
     samples.prefetch(next, end - begin);
+  return out + elements.first % kSubcarriersPerPrb;
 }
 
 }  // namespace
@@ -116,10 +100,13 @@ SoftBits PuschReceiver::demap(const PuschReception& reception, int code_block, i
     elements.first = uci.position_of(elements.first);
     elements.count = last + 1 - elements.first;
   }
-  read_elements(equaliser, *reception.samples, samples_.data(), elements);
+  elements.source = reception.samples;
+  elements.samples = equaliser.is_flat
+                         ? read_elements(equaliser, *reception.samples, samples_.data(), elements)
+                         : samples_.data();
 
   std::int8_t* planes = &planes_[transmission * transmission_bytes_];
-  const std::size_t stride = padded(elements.count * pdu.nr_of_layers);
+  const std::size_t stride = elements.count * pdu.nr_of_layers;
   demapper_.demap(equaliser, elements, silent, planes, stride);
   if (!uci.empty()) uci.take_out(pdu, elements.first, elements.first + elements.count, planes, stride);
   return {planes, stride, pdu.rv_index, pdu.qam_mod_order, symbols};

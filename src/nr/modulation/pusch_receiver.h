@@ -7,22 +7,6 @@
 
 namespace ranpool::nr {
 
-/// A PUSCH's samples, in whatever form they are kept: each antenna's 14 symbols of the allocated PRBs. A
-/// position counts PRBs from the start of symbol 0, through all symbols. Only allocated symbols are read.
-class PuschSamples {
- public:
-  virtual ~PuschSamples() = default;
-
-  virtual int antennas() const = 0;
-  /// The share of the samples' power that their compression turned to noise.
-  virtual float quantisation() const = 0;
-  /// Writes the first antenna's at `out` and each next one's `stride` later, shifted left by `gain_shift`.
-  /// May write kPadding past each.
-  virtual void read(int first, int prbs, int gain_shift, Iq* out, std::size_t stride) const = 0;
-  /// A hint that these are read soon. They may go past the last symbol.
-  virtual void prefetch(int first, int prbs) const = 0;
-};
-
 /// One transmission of a block, after `estimate`.
 struct PuschReception {
   const Equaliser* equaliser;

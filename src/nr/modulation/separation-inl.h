@@ -1,4 +1,4 @@
-// The MMSE equaliser for several layers, along one symbol. Compiled once for each vector target.
+// The MMSE equaliser, on one vector of subcarriers. Compiled once for each vector target.
 #if defined(RANPOOL_NR_MODULATION_SEPARATION_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef RANPOOL_NR_MODULATION_SEPARATION_INL_H
 #undef RANPOOL_NR_MODULATION_SEPARATION_INL_H
@@ -7,43 +7,53 @@
 #endif
 
 #include "nr/modulation/complex-inl.h"
-#include "nr/modulation/tracker.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 
-/// One vector of subcarriers. For each layer, `matched` and `gain` are what maximum-ratio combining would
-/// give if that layer were alone, on a channel as good as the equaliser leaves it.
+/// For each layer, `matched` and `gain` are what maximum-ratio combining would give if that layer were alone,
+/// on a channel as good as the equaliser leaves it. Both are times `scale`, which spares a division.
 template <int Layers>
 struct Separated {
   ComplexVector matched[Layers];
   FloatVector gain[Layers];
+  FloatVector scale[Layers];
 };
 
-/// The layers' normal equations on one vector of subcarriers: `(H* H + noise) x = H* y`.
+/// The layers' normal equations: `(H* H + noise) x = H* y`.
 template <int Layers>
-class NormalEquations {
- public:
-  HWY_INLINE NormalEquations() {
-    for (int row = 0; row < Layers; ++row) {
-      right_[row] = all(Complex());
-      diagonal_[row] = all(0.0F);
-      for (int column = 0; column < row; ++column) below_[row][column] = all(Complex());
+struct NormalEquations {
+  ComplexVector right[Layers];
+  FloatVector diagonal[Layers];
+  ComplexVector below[Layers][Layers];
+
+  HWY_INLINE Separated<Layers> solve(FloatVector noise) const {
+    if constexpr (Layers == 1) {
+      return {{right[0]}, {diagonal[0]}, {all(1.0F)}};
+    } else if constexpr (Layers == 2) {
+      return by_cramer(noise);
+    } else {
+      return by_factors(noise);
     }
   }
 
-  HWY_INLINE void add_antenna(const ComplexVector (&channel)[Layers], ComplexVector sample) {
-    for (int row = 0; row < Layers; ++row) {
-      right_[row] = add_correlation(right_[row], sample, channel[row]);
-      diagonal_[row] = add_power(diagonal_[row], channel[row]);
-      for (int column = 0; column < row; ++column)
-        below_[row][column] = add_correlation(below_[row][column], channel[column], channel[row]);
-    }
+ private:
+  HWY_INLINE Separated<2> by_cramer(FloatVector noise) const {
+    const ComplexVector cross = {hn::Neg(below[1][0].re), hn::Neg(below[1][0].im)};
+    const FloatVector shared = hn::MulAdd(cross.re, cross.re, cross.im * cross.im);
+    const FloatVector first = diagonal[0] + noise;
+    const FloatVector second = diagonal[1] + noise;
+    // Rounding could take a gain below 0, where layers arrive alike.
+    return {
+        {add_correlation(right[0] * second, right[1], cross), add_product(right[1] * first, right[0], cross)},
+        {hn::Max(hn::MulSub(diagonal[0], second, shared), all(0.0F)),
+         hn::Max(hn::MulSub(diagonal[1], first, shared), all(0.0F))},
+        {second, first}};
   }
 
   /// By the factors L D L*. With `e` a layer's entry on the inverse's diagonal, its SINR is `1 / (e noise) -
   /// 1`.
-  HWY_INLINE Separated<Layers> solve(FloatVector noise) const {
+  HWY_INLINE Separated<Layers> by_factors(FloatVector noise) const {
     const FloatVector one = all(1.0F);
     // L, its entries times D, and the negative of its inverse.
     ComplexVector lower[Layers][Layers];
@@ -54,10 +64,10 @@ class NormalEquations {
     FloatVector error[Layers];
     ComplexVector forward[Layers];
     for (int row = 0; row < Layers; ++row) {
-      FloatVector pivot = diagonal_[row];
-      forward[row] = right_[row];
+      FloatVector pivot = diagonal[row];
+      forward[row] = right[row];
       for (int column = 0; column < row; ++column) {
-        ComplexVector entry = below_[row][column];
+        ComplexVector entry = below[row][column];
         for (int k = 0; k < column; ++k) entry = entry - correlation(scaled[row][k], lower[column][k]);
         scaled[row][column] = entry;
         lower[row][column] = entry * reciprocal[column];
@@ -80,45 +90,11 @@ class NormalEquations {
       const FloatVector strength = one / error[layer];
       out.matched[layer] = solution[layer] * strength;
       out.gain[layer] = hn::Max(strength - noise, all(0.0F));
+      out.scale[layer] = one;
     }
     return out;
   }
-
- private:
-  ComplexVector right_[Layers];
-  FloatVector diagonal_[Layers];
-  ComplexVector below_[Layers][Layers];
 };
-
-/// As `combine`, but calls `use(index, separated)`.
-template <int Layers, class Use>
-HWY_INLINE void separate(const Track& track, int symbol, int from, int count, const Iq* samples,
-                         std::size_t stride, Use use) {
-  const FloatVector time = all(track.time[symbol]);
-  const FloatVector noise = all(track.noise[symbol]);
-  const std::size_t plane = Track::plane_floats(track.subcarriers);
-  const std::size_t path_stride = track.channel(0, 1) - track.channel(0);
-  for (int at = 0; at < count; at += kFloatLanes) {
-    NormalEquations<Layers> equations;
-    for (int antenna = 0; antenna < track.antennas; ++antenna) {
-      ComplexVector sample =
-          widen(load_pairs(samples + antenna * stride + at)) * all(track.whitening[antenna]);
-      const float* own = track.channel(antenna) + from + at;
-      ComplexVector channel[Layers];
-      for (int layer = 0; layer < Layers; ++layer, own += path_stride) {
-        channel[layer] = load(own, plane);
-        if (track.drifts) channel[layer] = add_product(channel[layer], load(own + 2 * plane, plane), time);
-      }
-      if (track.is_weighted) {
-        const FloatVector root = hn::Sqrt(hn::LoadU(Floats(), track.weights(antenna) + from + at));
-        sample = sample * root;
-        for (ComplexVector& path : channel) path = path * root;
-      }
-      equations.add_antenna(channel, sample);
-    }
-    use(at, equations.solve(noise));
-  }
-}
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
