@@ -91,6 +91,23 @@ int sent_checks(const Code& code, int qm, int symbols, std::span<const SoftBits>
   return std::clamp(buffer.begin() + only.qm * only.symbols - buffer.parity(kCoreRows - 1), 0, code.z);
 }
 
+/// Whether so few of `count` soft bits are weak that more likely than not none is wrong.
+bool looks_clean(const std::int8_t* soft, int count) {
+  constexpr int kWeak = 8;
+  constexpr std::size_t kMostWeak = 3;
+  constexpr int kStep = 256;
+  std::size_t weak = 0;
+  for (int at = 0; at + kStep <= count && weak <= kMostWeak; at += kStep) {
+    // Bits that lie 64 apart count as one, on every vector target.
+    for (const std::int8_t* from = soft + at; from < soft + at + 64; from += kLanes) {
+      const auto size = [from](int index) HWY_ATTR { return magnitude(hn::LoadU(kSoft, from + 64 * index)); };
+      const Magnitude least = hn::Min(hn::Min(size(0), size(1)), hn::Min(size(2), size(3)));
+      weak += hn::CountTrue(kUnsigned, hn::Lt(least, hn::Set(kUnsigned, kWeak)));
+    }
+  }
+  return weak <= kMostWeak;
+}
+
 /// Writes kLanes / 8 bytes, the first bit of each highest.
 HWY_INLINE void pack_signs(Soft beliefs, std::uint8_t* to) {
   alignas(16) static constexpr std::int8_t kFirstHighest[16] = {7,  6,  5,  4,  3,  2,  1, 0,
@@ -140,6 +157,17 @@ DecodeResult decode_by(const Code& code, int qm, int symbols, std::span<const So
   layers.load_beliefs(message);
   layers.prime();
   DecodeResult result{.layers = std::popcount(rows)};
+  const auto crc_holds = [&]() HWY_ATTR {
+    return decide(code, layers, workspace) && code.crc != Crc::kNone &&
+           nr::crc(code.crc, {workspace.message.data(), workspace.message_bytes}) == 0;
+  };
+  // Far above the SNR that the highest MCS needs, priming alone completes the message. No parity check has
+  // vouched for it then, so this is only for code blocks whose transport block has a CRC of its own.
+  if (primes && code.crc == Crc::k24B && !options.needs_parity &&
+      looks_clean(message, buffer.parity(0) - buffer.begin()) && crc_holds()) {
+    result.passed = true;
+    return result;
+  }
   Schedule schedule(code.z, result.layers, layers.edges(), layers.core_edges(), options);
   // A message is often right before its parity bits are, so one whose CRC passes may go past the limit.
   constexpr int kSettlingIterations = 8;
@@ -147,9 +175,7 @@ DecodeResult decode_by(const Code& code, int qm, int symbols, std::span<const So
   const int stuck_checks = std::min(code.z / 4, 6);
   for (int settling = 0; !result.passed;) {
     schedule.record(layers.iterate(schedule.core_only() && settling == 0));
-    const bool crc_passes = (schedule.over() || (options.stop_early && schedule.promising())) &&
-                            decide(code, layers, workspace) && code.crc != Crc::kNone &&
-                            nr::crc(code.crc, {workspace.message.data(), workspace.message_bytes}) == 0;
+    const bool crc_passes = (schedule.over() || (options.stop_early && schedule.promising())) && crc_holds();
     result.passed = crc_passes && (!options.needs_parity || layers.core_failed() <= stuck_checks);
     if (schedule.over() && (!crc_passes || ++settling > kSettlingIterations)) break;
   }

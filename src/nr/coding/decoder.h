@@ -44,6 +44,7 @@ struct DecodeOptions {
 struct DecodeResult {
   /// The CRC passed, and on evidence: zeros that come from a lack of information never pass.
   bool passed = false;
+  /// 0 if the message came through without an error.
   int iterations = 0;
   /// The rows of the base graph that received bits, and so were run.
   int layers = 0;

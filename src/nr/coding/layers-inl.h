@@ -77,7 +77,9 @@ class Layers {
   /// The punctured columns start with no information, and until they have some no row can tell any other
   /// column anything. So a first pass answers only them, at a third of an iteration's cost.
   void prime() {
-    rotation_.follow(all_.priming_from, all_.priming_turn, all_.priming_edges, code_.z, workspace_);
+    rotation_.follow(all_.priming_from, all_.priming_turn, all_.priming_edges + kMaxSharedColumns, code_.z,
+                     workspace_);
+    first_exit_ = all_.priming_edges;
     std::size_t edge = 0;
     for (const Routes::Primer& primer : all_.primers()) {
       primer.row.primed == 1 ? prime<1>(primer, edge) : prime<2>(primer, edge);
@@ -92,6 +94,7 @@ class Layers {
   /// are core rows, failed as their row found them.
   int iterate(bool core_only) {
     routes_ = core_only ? &core_ : &all_;
+    first_exit_ = routes_->first_exit;
     const Routes::Table* turns = iterations_ == 0 ? &routes_->first_turn : &routes_->turn;
     if (std::exchange(followed_, turns) != turns)
       rotation_.follow(routes_->from, *turns, routes_->first_exit + kMaxSharedColumns, code_.z, workspace_);
@@ -122,7 +125,7 @@ class Layers {
     const int z = code_.z;
     const int bits = code_.message_bits;
     for (int vector = last_vector(); vector >= 0; --vector) {
-      const auto read = rotation_.reader(workspace_, routes_->first_exit, vector);
+      const auto read = rotation_.reader(workspace_, first_exit_, vector);
       for (int exit = 0, at = 0; at < bits; ++exit, at += z) use(at + vector * kLanes, read(exit));
     }
   }
@@ -288,6 +291,7 @@ class Layers {
   Rotation rotation_;
   LaneBits lanes_;
   LaneBits sent_lanes_;
+  int first_exit_ = 0;  ///< in what the rotation follows
   int iterations_ = 0;
   int core_failed_ = 0;
 };

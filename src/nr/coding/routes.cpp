@@ -98,6 +98,11 @@ std::array<int, kPuncturedColumns> Routes::plan_priming(const Code& code, std::u
     if (writes[column] == 1) return plan_priming(code, 0, stride);
     if (writes[column] > 1) *last_to[column] = column * stride;
   }
+  for (int column = 0; column < shared_columns(code.graph); ++column) {
+    priming_from[priming_edges + column] = column * stride;
+    priming_turn[priming_edges + column] =
+        column < kPuncturedColumns ? between(rotation[column], 0, code.z) : 0;
+  }
   return rotation;
 }
 
@@ -188,7 +193,7 @@ const Routes& RouteCache::find(const Code& code, std::uint64_t used, bool primes
     if (slot.key == 0) {
       slot = {key, static_cast<std::uint16_t>(stride), size_++};
       routes_[slot.index].plan(code, used, primes ? rows_to_prime(code, used) : 0, stride);
-      slot.priming_entries = routes_[slot.index].priming_edges;
+      slot.priming_entries = routes_[slot.index].priming_edges + kMaxSharedColumns;
       slot.entries = routes_[slot.index].first_exit + kMaxSharedColumns;
     }
     if (slot.key != key || slot.stride != stride) continue;
