@@ -114,24 +114,76 @@ class Projection {
   int lengths_;
 };
 
-/// Adds up the modes on every subcarrier of one window, for `Planes` planes of coefficients.
-/// The comb's first pilot is on subcarrier `offset`. Writes whole vectors.
-template <int Planes>
-HWY_INLINE void add_up_modes(const Windows& windows, int offset, const float* coefficients, float* out,
-                             std::size_t stride) {
+/// One channel's mean or drift in one window: its filtered coefficients in each comb of its CDM group, and
+/// where its plane starts.
+struct FilteredRow {
+  alignas(64) float combs[2][2 * kModes];
+  float* out;
+};
+
+/// What the rows of one CDM group share.
+struct GroupPlanes {
+  /// Its first pilot's subcarrier.
+  int group;
+  /// From real to imaginary parts, and from the group's first layer to its second.
+  std::size_t stride;
+  std::size_t layer_stride;
+  /// A plane to multiply by, or none.
+  const float* turns;
+};
+
+/// Adds up the modes on every subcarrier of the window that starts at `first`. Two combs show the sum and the
+/// difference of two layers. Writes whole vectors.
+template <int Combs, int Rows>
+HWY_NOINLINE void add_up_modes(const Windows& windows, int first, const FilteredRow* rows,
+                               GroupPlanes planes) {
   const int used = windows.used;
   const int mode_stride = windows.modes->stride;
-  const float* values = windows.modes->at_subcarriers.data() + windows.modes->lead - offset;
-  for (int at = 0; at < windows.prbs * kSubcarriersPerPrb; at += kFloatLanes) {
-    FloatVector sums[Planes];
-    for (FloatVector& sum : sums) sum = all(0.0F);
+  const float* values = windows.modes->at_subcarriers.data() + windows.modes->lead - planes.group;
+  const int end = first + windows.prbs * kSubcarriersPerPrb;
+  for (int at = first; at < end; at += kFloatLanes, values += kFloatLanes) {
+    ComplexVector sums[Combs * Rows];
+    HWY_UNROLL(8)
+    for (ComplexVector& sum : sums) sum = all(Complex());
     for (int mode = 0; mode < used; ++mode) {
-      const FloatVector value = hn::LoadU(Floats(), values + mode * mode_stride + at);
-      for (int plane = 0; plane < Planes; ++plane)
-        sums[plane] = hn::MulAdd(value, all(coefficients[plane * kModes + mode]), sums[plane]);
+      HWY_UNROLL(2)
+      for (int comb = 0; comb < Combs; ++comb) {
+        const FloatVector value = hn::LoadU(Floats(), values + mode * mode_stride - 2 * comb);
+        HWY_UNROLL(4)
+        for (int row = 0; row < Rows; ++row) {
+          const float* re = &rows[row].combs[comb][mode];
+          sums[comb * Rows + row] =
+              add_product(sums[comb * Rows + row], {all(re[0]), all(re[kModes])}, value);
+        }
+      }
     }
-    for (int plane = 0; plane < Planes; ++plane) hn::StoreU(sums[plane], Floats(), out + plane * stride + at);
+    if (planes.turns != nullptr) {
+      const ComplexVector turn = load(planes.turns + at, planes.stride);
+      HWY_UNROLL(8)
+      for (ComplexVector& sum : sums) sum = sum * turn;
+    }
+    HWY_UNROLL(4)
+    for (int row = 0; row < Rows; ++row) {
+      float* out = rows[row].out + at;
+      if constexpr (Combs == 1) {
+        store(sums[row], out, planes.stride);
+      } else {
+        store(sums[row] + sums[Rows + row], out, planes.stride);
+        store(sums[row] - sums[Rows + row], out + planes.layer_stride, planes.stride);
+      }
+    }
   }
+}
+
+/// For 1, 2, 4 or 8 rows, as many at a time as the registers hold.
+template <int Combs, int Rows = (Combs == 1 || kFloatLanes == 16 ? 4 : 2)>
+HWY_INLINE void add_up_rows(const Windows& windows, int first, std::span<const FilteredRow> rows,
+                            const GroupPlanes& planes) {
+  if constexpr (Rows > 1) {
+    if (rows.size() < Rows) return add_up_rows<Combs, Rows / 2>(windows, first, rows, planes);
+  }
+  for (std::size_t row = 0; row < rows.size(); row += Rows)
+    add_up_modes<Combs, Rows>(windows, first, &rows[row], planes);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE

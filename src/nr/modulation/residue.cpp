@@ -21,6 +21,23 @@ HWY_INLINE ComplexVector load_at_pilots(const float* re, std::size_t stride) {
   return {hn::ConcatEven(Floats(), high.re, low.re), hn::ConcatEven(Floats(), high.im, low.im)};
 }
 
+float beside_zeros(const float* power, int count, int combs) {
+  const FloatVector zero = all(0.0F);
+  FloatVector most = zero;
+  for (int at = 0; at < count - combs; at += kFloatLanes) {
+    const auto with = [&](int above) HWY_ATTR {
+      return hn::FirstN(Floats(), std::clamp(count - above - at, 0, kFloatLanes));
+    };
+    const FloatVector own = hn::Load(Floats(), power + at);
+    const FloatVector next = hn::LoadU(Floats(), power + at + combs);
+    most = hn::Max(most, hn::IfThenElseZero(hn::And(with(combs), hn::Min(own, next) == zero), own + next));
+    FloatVector window = own;
+    for (int pilot = 1; pilot < kPilotsPerPrb; ++pilot) window += hn::LoadU(Floats(), power + at + pilot);
+    most = hn::IfThenElse(hn::And(with(kPilotsPerPrb - 1), window == zero), all(INFINITY), most);
+  }
+  return hn::GetLane(hn::MaxOfLanes(Floats(), most));
+}
+
 /// Sums over the strip's data. Noise is whitened to PilotPattern::gain.
 struct Agreement {
   struct Symbol {
@@ -39,61 +56,96 @@ struct Agreement {
   std::span<const Symbol> symbols() const { return std::span(memory).first(symbol_count); }
 };
 
-/// To `sums`, for `count` subcarriers.
-void add_agreement(const Track& track, const GridStrip& strip, int count, Agreement& sums) {
-  const std::size_t plane = Track::plane_floats(track.subcarriers);
-  const FloatVector zero = all(0.0F);
-  const FloatVector tiny = all(1e-6F);
-  for (int at = 0; at < count; at += kFloatLanes) {
-    const auto inside = hn::FirstN(Floats(), std::min(count - at, kFloatLanes));
-    const auto within = [inside](ComplexVector value) HWY_ATTR {
-      return ComplexVector{hn::IfThenElseZero(inside, value.re), hn::IfThenElseZero(inside, value.im)};
-    };
-    const int subcarrier = strip.first_subcarrier + at;
-    ComplexVector mean[kMaxAntennas];
-    ComplexVector drift[kMaxAntennas];
-    FloatVector scale[kMaxAntennas];
+/// The four antennas' channel on one vector of elements, with what follows from it alone.
+struct Paths {
+  ComplexVector channel[kMaxAntennas];
+  /// One over the gain of all.
+  FloatVector share;
+  /// That gain over the other three's, and an antenna's own times theirs.
+  FloatVector leverage[kMaxAntennas];
+  FloatVector expected[kMaxAntennas];
+
+  HWY_INLINE void weigh() {
+    const FloatVector tiny = all(1e-6F);
+    FloatVector gain[kMaxAntennas];
+    HWY_UNROLL(4)
+    for (int antenna = 0; antenna < kMaxAntennas; ++antenna)
+      gain[antenna] = add_power(all(0.0F), channel[antenna]);
+    const FloatVector pairs[] = {gain[0] + gain[1] + tiny, gain[2] + gain[3] + tiny};
+    share = all(1.0F) / (pairs[0] + pairs[1]);
+    HWY_UNROLL(4)
     for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
-      const float* own = track.channel(antenna) + subcarrier;
-      const FloatVector root = hn::IfThenElseZero(
-          inside,
-          track.is_weighted ? hn::Sqrt(hn::LoadU(Floats(), track.weights(antenna) + subcarrier)) : all(1.0F));
-      mean[antenna] = within(load(own, plane)) * root;
-      drift[antenna] = track.drifts ? within(load(own + 2 * plane, plane)) * root : all(Complex());
-      scale[antenna] = root * all(track.whitening[antenna]);
+      // Added up afresh, since a difference would drown them beside a strong antenna.
+      const FloatVector others = gain[antenna ^ 1] + pairs[1 - antenna / 2];
+      leverage[antenna] = (pairs[0] + pairs[1]) * hn::ApproximateReciprocal(others);
+      expected[antenna] = gain[antenna] * others;
     }
-    sums.symbol_count = 0;
-    for (SymbolMask symbols = strip.symbols; symbols != 0; symbols &= symbols - 1) {
-      const int symbol = std::countr_zero(symbols);
-      Agreement::Symbol& own = sums.memory[sums.symbol_count++];
-      ComplexVector channel[kMaxAntennas];
-      ComplexVector sample[kMaxAntennas];
-      ComplexVector matched[kMaxAntennas];
-      FloatVector gain[kMaxAntennas];
-      const Iq* first = strip.samples + symbol * strip.symbol_stride + at;
-      HWY_UNROLL(4)
-      for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
-        channel[antenna] = add_product(mean[antenna], drift[antenna], all(track.time[symbol]));
-        sample[antenna] = widen(load_pairs(first + antenna * strip.antenna_stride)) * scale[antenna];
-        matched[antenna] = add_correlation(all(Complex()), sample[antenna], channel[antenna]);
-        gain[antenna] = add_power(zero, channel[antenna]);
-      }
-      const FloatVector all_gain = (gain[0] + gain[1]) + (gain[2] + gain[3]) + tiny;
-      const FloatVector share = all(1.0F) / all_gain;
-      const ComplexVector sent = ((matched[0] + matched[1]) + (matched[2] + matched[3])) * share;
-      HWY_UNROLL(4)
-      for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
-        // Added up afresh, since a difference would drown them beside a strong antenna.
-        const ComplexVector others = matched[antenna ^ 1] + (matched[antenna ^ 2] + matched[antenna ^ 3]);
-        const FloatVector others_gain = gain[antenna ^ 1] + (gain[antenna ^ 2] + gain[antenna ^ 3]) + tiny;
-        const FloatVector own_left = add_power(zero, sample[antenna] - channel[antenna] * sent);
-        own.left += own_left;
-        own.surprise[antenna] += own_left * all_gain * hn::ApproximateReciprocal(others_gain);
-        sums.correlation[antenna] +=
-            hn::MulAdd(matched[antenna].re, others.re, matched[antenna].im * others.im);
-        sums.expected[antenna] += gain[antenna] * others_gain;
-      }
+  }
+};
+
+/// To `sums`, for one vector of `count` subcarriers, `at` into the strip.
+template <bool Drifts>
+HWY_FLATTEN void add_agreement(const Track& track, const GridStrip& strip, int at, int count,
+                               Agreement& HWY_RESTRICT sums) {
+  const std::size_t plane = Track::plane_floats(track.subcarriers);
+  const auto inside = hn::FirstN(Floats(), count);
+  const auto within = [inside](ComplexVector value) HWY_ATTR {
+    return ComplexVector{hn::IfThenElseZero(inside, value.re), hn::IfThenElseZero(inside, value.im)};
+  };
+  const int subcarrier = strip.first_subcarrier + at;
+  ComplexVector mean[kMaxAntennas];
+  ComplexVector drift[kMaxAntennas];
+  FloatVector scale[kMaxAntennas];
+  FloatVector agreed[kMaxAntennas];
+  FloatVector expected[kMaxAntennas];
+  Paths paths;
+  HWY_UNROLL(4)
+  for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+    const float* own = track.channel(antenna) + subcarrier;
+    const FloatVector root = hn::IfThenElseZero(
+        inside,
+        track.is_weighted ? hn::Sqrt(hn::LoadU(Floats(), track.weights(antenna) + subcarrier)) : all(1.0F));
+    paths.channel[antenna] = mean[antenna] = within(load(own, plane)) * root;
+    if constexpr (Drifts) drift[antenna] = within(load(own + 2 * plane, plane)) * root;
+    scale[antenna] = root * all(track.whitening[antenna]);
+    agreed[antenna] = sums.correlation[antenna];
+    expected[antenna] = sums.expected[antenna];
+  }
+  if constexpr (!Drifts) paths.weigh();
+  Agreement::Symbol* own = sums.memory;
+  for (SymbolMask symbols = strip.symbols; symbols != 0; symbols &= symbols - 1, ++own) {
+    const int symbol = std::countr_zero(symbols);
+    const Iq* first = strip.samples + symbol * strip.symbol_stride + at;
+    ComplexVector sample[kMaxAntennas];
+    ComplexVector matched[kMaxAntennas];
+    HWY_UNROLL(4)
+    for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+      if constexpr (Drifts)
+        paths.channel[antenna] = add_product(mean[antenna], drift[antenna], all(track.time[symbol]));
+      sample[antenna] = widen(load_pairs(first + antenna * strip.antenna_stride)) * scale[antenna];
+      matched[antenna] = correlation(sample[antenna], paths.channel[antenna]);
     }
+    if constexpr (Drifts) paths.weigh();
+    const ComplexVector pairs[] = {matched[0] + matched[1], matched[2] + matched[3]};
+    const ComplexVector less_sent = (pairs[0] + pairs[1]) * hn::Neg(paths.share);
+    FloatVector left = own->left;
+    HWY_UNROLL(4)
+    for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+      const ComplexVector others = matched[antenna ^ 1] + pairs[1 - antenna / 2];
+      const FloatVector own_left =
+          add_power(all(0.0F), add_product(sample[antenna], paths.channel[antenna], less_sent));
+      left += own_left;
+      own->surprise[antenna] = hn::MulAdd(own_left, paths.leverage[antenna], own->surprise[antenna]);
+      agreed[antenna] = hn::MulAdd(matched[antenna].re, others.re,
+                                   hn::MulAdd(matched[antenna].im, others.im, agreed[antenna]));
+      expected[antenna] += paths.expected[antenna];
+    }
+    own->left = left;
+  }
+  HWY_UNROLL(4)
+  for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+    sums.correlation[antenna] = agreed[antenna];
+    sums.expected[antenna] = expected[antenna];
   }
 }
 
@@ -160,6 +212,8 @@ HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* gr
   out.sum = total(sum);
   out.peak = hn::GetLane(hn::MaxOfLanes(Floats(), peak));
   out.least_power = hn::GetLane(hn::MinOfLanes(Floats(), least_power));
+  out.beside_zeros =
+      out.least_power > 0 ? 0 : beside_zeros(out.power.data(), readings.count, pattern.combs());
 
   FloatVector most = all(0.0F);
   const int starts = readings.count - kPilotsPerPrb + 1;
@@ -175,8 +229,10 @@ HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* gr
 int false_antenna_of(const PilotPattern& pattern, const Track& track, const GridStrip& strip) {
   // Beyond two vectors, one that is not full is not worth its time.
   const int count = std::min(strip.subcarriers, 2 * kMaxFloatLanes);
-  Agreement sums{};
-  add_agreement(track, strip, count, sums);
+  Agreement sums{.symbol_count = std::popcount(strip.symbols)};
+  const auto add = track.drifts ? add_agreement<true> : add_agreement<false>;
+  for (int at = 0; at < count; at += kFloatLanes)
+    add(track, strip, at, std::min(count - at, kFloatLanes), sums);
   const auto over_symbols = [&](auto pick) HWY_ATTR {
     FloatVector sum = all(0.0F);
     for (const Agreement::Symbol& symbol : sums.symbols()) sum += *pick(symbol);

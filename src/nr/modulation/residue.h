@@ -23,6 +23,8 @@ struct PilotResidue {
   float peak;
   float most_in_a_prb;
   float least_power;
+  /// The strongest neighbour in its comb of any pilot that is 0, or infinity if a PRB's width of them are.
+  float beside_zeros;
 };
 
 /// `groups` are the antenna's own, and have had `fit.ramp` taken out.

@@ -88,7 +88,7 @@ float noise_of(std::span<const Prb> prbs, const Limits& limits) {
 bool is_even(const PilotResidue& residue, int prbs, float least, const Limits& limits) {
   const float without_peak = (residue.sum - residue.peak) / static_cast<float>(prbs * kSubcarriersPerPrb - 1);
   const float other_prbs = (residue.sum - residue.most_in_a_prb) / static_cast<float>(std::max(prbs - 1, 1));
-  return residue.least_power > 0 && residue.peak <= limits.spur * (without_peak + least) &&
+  return std::max(residue.peak, residue.beside_zeros) <= limits.spur * (without_peak + least) &&
          residue.most_in_a_prb <= limits.prb * (other_prbs + least * kSubcarriersPerPrb);
 }
 

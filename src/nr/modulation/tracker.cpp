@@ -137,58 +137,58 @@ float noise_of(const PilotPattern& pattern, const Projection& projection, int co
   return reading_noise * (pattern.gain + errors * pattern.independent() * unknowns / readings);
 }
 
-void write_planes(const Windows& windows, const Filter& filter, const Track& out) {
+void write_planes(const Windows& windows, const Filter& filter, const GroupPlanes& planes, const Track& out) {
   alignas(64) float gains[2 * kModes];
   for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
     const ModeVector modes = modes_at(windows, 1, mode);
     store({modes.gain(filter.snr), modes.gain(filter.drift_snr)}, gains + mode, kModes);
   }
 
-  const std::size_t stride = Track::plane_floats(out.subcarriers);
-  const ComplexVector forward = all(filter.half_turn / 2.0F);
-  const ComplexVector back = all(std::conj(filter.half_turn) / 2.0F);
-  const float* coefficients = windows.coefficients;
-  for (int window = 0; window < windows.count; ++window) {
-    float* first = out.planes + (windows.first_prb + window * windows.prbs) * kSubcarriersPerPrb;
-    for (int comb = 0; comb < out.antennas * out.paths; ++comb, coefficients += kWindowFloats) {
-      // The even subcarriers' two combs, and then the odd ones'.
-      const int own = comb & (out.paths - 1);
-      const int offset = own % 2 * 2 + own / 2;
-      alignas(64) float filtered[kWindowFloats];
-      for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
-        const ComplexVector early = load(coefficients + mode, kModes) * forward;
-        const ComplexVector late = load(coefficients + 2 * kModes + mode, kModes) * back;
-        store((late + early) * hn::Load(Floats(), gains + mode), filtered + mode, kModes);
-        store((late - early) * hn::Load(Floats(), gains + kModes + mode), filtered + 2 * kModes + mode,
-              kModes);
-      }
-      if (out.drifts) {
-        add_up_modes<4>(windows, offset, filtered, first + 4 * comb * stride, stride);
-      } else {
-        add_up_modes<2>(windows, offset, filtered, first + 2 * comb * stride, stride);
-      }
-    }
+  const int combs = std::min(out.paths, 2);
+  const int parts = out.drifts ? 2 : 1;
+  const ComplexVector forward = all(filter.half_turn * (combs == 1 ? 0.5F : 0.25F));
+  FilteredRow memory[2 * kMaxAntennas];
+  const std::span rows(memory, out.antennas * parts);
+  for (int antenna = 0; antenna < out.antennas; ++antenna) {
+    for (int part = 0; part < parts; ++part)
+      rows[antenna * parts + part].out = out.channel(antenna, 2 * planes.group) + 2 * part * planes.stride;
   }
-}
-
-/// From each group's two combs, which show the sum and the difference of its layers, to those layers. The
-/// odd subcarriers lie half a reading further along the `ramp`.
-void separate_combs(float ramp, const Track& out) {
-  const std::size_t stride = Track::plane_floats(out.subcarriers);
-  for (int layer = 0; layer < out.paths; layer += 2) {
-    const ComplexVector half = all(std::polar(0.5F, -ramp * layer / 4));
+  for (int window = 0; window < windows.count; ++window) {
     for (int antenna = 0; antenna < out.antennas; ++antenna) {
-      for (int part = 0; part < (out.drifts ? 2 : 1); ++part) {
-        float* first = out.channel(antenna, layer) + 2 * part * stride;
-        float* second = out.channel(antenna, layer + 1) + 2 * part * stride;
-        for (int at = 0; at < out.subcarriers; at += kFloatLanes) {
-          const ComplexVector sum = load(first + at, stride);
-          const ComplexVector difference = load(second + at, stride);
-          store((sum + difference) * half, first + at, stride);
-          store((sum - difference) * half, second + at, stride);
+      FilteredRow* own = &rows[antenna * parts];
+      const float* coefficients =
+          windows.coefficients +
+          ((window * out.antennas + antenna) * out.paths + 2 * planes.group) * kWindowFloats;
+      for (int comb = 0; comb < combs; ++comb, coefficients += kWindowFloats) {
+        for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
+          const ComplexVector early = load(coefficients + mode, kModes) * forward;
+          const ComplexVector late = correlation(load(coefficients + 2 * kModes + mode, kModes), forward);
+          const ComplexVector gain = load(gains + mode, kModes);
+          store((late + early) * gain.re, own[0].combs[comb] + mode, kModes);
+          if (parts == 2) store((late - early) * gain.im, own[1].combs[comb] + mode, kModes);
         }
       }
     }
+    const int first = (windows.first_prb + window * windows.prbs) * kSubcarriersPerPrb;
+    combs == 1 ? add_up_rows<1>(windows, first, rows, planes) : add_up_rows<2>(windows, first, rows, planes);
+  }
+}
+
+/// Puts the `ramp` back, along which the odd subcarriers lie half a reading further. `spare` has room for two
+/// planes.
+void write_channel(const Projection& projection, const Filter& filter, float ramp, float* spare,
+                   const Track& out) {
+  const std::size_t stride = Track::plane_floats(out.subcarriers);
+  const std::size_t layer_stride = out.channel(0, 1) - out.channel(0);
+  for (int group = 0; 2 * group < out.paths; ++group) {
+    if (ramp != 0) {
+      Ramp turns(ramp / 2);
+      const ComplexVector start = all(group == 0 ? Complex(1) : std::polar(1.0F, -ramp / 2));
+      for (int at = 0; at < out.subcarriers; at += kFloatLanes)
+        store(turns.next() * start, spare + at, stride);
+    }
+    for (const Windows& windows : projection.lengths())
+      write_planes(windows, filter, {group, stride, layer_stride, ramp != 0 ? spare : nullptr}, out);
   }
 }
 
@@ -292,13 +292,7 @@ void follow_channel(const PilotPattern& pattern, std::span<PilotReadings> groups
   write_symbols(pattern, filter, noise_of(pattern, projection, used, filter, energy, readings, unknowns),
                 out);
   result = {ramp, unknowns / readings, filter.half_turn};
-  for (const Windows& windows : projection.lengths()) write_planes(windows, filter, out);
-  if (out.paths > 1) separate_combs(ramp, out);
-  if (ramp != 0) {
-    const std::size_t stride = Track::plane_floats(out.subcarriers);
-    apply_ramp(ramp / 2, (out.drifts ? 2 : 1) * out.antennas * out.paths, out.subcarriers, stride,
-               [planes = out.planes, stride](int row) { return planes + 2 * row * stride; });
-  }
+  write_channel(projection, filter, ramp, memory[1 - best], out);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
