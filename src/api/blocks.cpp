@@ -57,9 +57,7 @@ std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi
     nr::Precoding precoding = phy::port_for_each_layer(same.nr_of_layers);
     precoding.data_amplitude = kAmplitude;
     precoding.dmrs_amplitude = kAmplitude * (same.has_data_beside_pilots() ? 1 : precoding.dmrs_amplitude);
-    std::vector<nr::Level> levels(samples.size());
-    nr::points_to_levels(same, signal.points, levels.data());
-    nr::precode(same, precoding, levels.data(), samples.data());
+    nr::precode(same, precoding, signal.points, samples.data());
   }
   samples.resize(count);
   return samples;

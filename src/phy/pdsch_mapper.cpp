@@ -18,7 +18,6 @@ bool has_plain_shape(const Pdsch& pdsch) {
 
 PdschMapper::PdschMapper()
     : planes_(8 * nr::plane_words(nr::kMaxElements * nr::kMaxLayers)),
-      levels_(nr::kMaxElements * nr::kMaxLayers + nr::kPadding),
       samples_(nr::kMaxElements * nr::kMaxPorts + nr::kPadding) {}
 
 nr::PointGrid PdschMapper::map(const nr::PdschPdu& pdu, Bytes bits) {
@@ -34,10 +33,9 @@ nr::PointGrid PdschMapper::map(const nr::PdschPdu& pdu, Bytes bits) {
 
 std::span<const nr::Iq> PdschMapper::precode(const nr::PdschPdu& pdu, nr::Precoding precoding, Bytes bits) {
   const nr::PointGrid points = map(pdu, bits);
-  nr::points_to_levels(pdu, points, levels_.data());
   precoding.data_amplitude *= kUnit;
   precoding.dmrs_amplitude *= kUnit;
-  nr::precode(pdu, precoding, levels_.data(), samples_.data());
+  nr::precode(pdu, precoding, points, samples_.data());
   return std::span(samples_).first(precoding.ports * points.elements);
 }
 

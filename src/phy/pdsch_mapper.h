@@ -35,7 +35,6 @@ class PdschMapper {
 
   nr::Mapper mapper_{nr::kMaxLayers};
   nr::AlignedVector<std::uint64_t> planes_;
-  nr::AlignedVector<nr::Level> levels_;
   nr::AlignedVector<nr::Iq> samples_;
 };
 

@@ -75,7 +75,7 @@ nr::BitPlanes Transmitter::encode_around_uci(const nr::PuschPdu& pdu, const nr::
         to[at / 64] &= ~(std::uint64_t{1} << at % 64);
     }
   }
-  scrambler_.scramble(pdu, symbols, bits);
+  nr::Scrambler::scramble(pdu, symbols, bits);
   return bits;
 }
 

@@ -107,10 +107,12 @@ class VectorColumns {
     write(sum, columns_[column].data(), 8 * bytes_);
   }
   Sum rotated(const Edge& edge) const {
-    const std::uint8_t* column = columns_[edge.column].data();
 #if HWY_TARGET == HWY_AVX3_DL
+    // The column's number and the shift's whole words, side by side, count words from the first column.
+    constexpr std::uint32_t kWordBits = 0xFFFF0000 | (kBytes / 4 - 1) << 6;
+    const std::size_t words = _pext_u32(std::bit_cast<std::uint32_t>(edge), kWordBits);
+    const std::uint8_t* first = reinterpret_cast<const std::uint8_t*>(&columns_) + 8 * words;
     // One instruction shifts across two words, by the lowest six bits of its count.
-    const std::uint8_t* first = column + edge.shift / 64 * 8;
     const auto low = load_bytes(D(), first).raw;
     const auto high = load_bytes(D(), first + 8).raw;
     const auto count = hn::Set(hn::Repartition<std::uint32_t, D>(), std::bit_cast<std::uint32_t>(edge)).raw;
@@ -118,6 +120,7 @@ class VectorColumns {
     if constexpr (kBytes == 32) return {{{_mm256_shrdv_epi64(low, high, count)}}};
     if constexpr (kBytes == 64) return {{{_mm512_shrdv_epi64(low, high, count)}}};
 #else
+    const std::uint8_t* column = columns_[edge.column].data();
     return each([&](std::size_t i) HWY_ATTR { return load_bits(D(), column + i * kStep, edge.shift); });
 #endif
   }
@@ -147,7 +150,7 @@ HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t rows, std::u
     return sum;
   };
   const auto finish = [&](int row, const typename Columns::Sum& sum) HWY_ATTR {
-    columns.set(first_parity + row, sum);
+    if (rows > kCoreRowBits) columns.set(first_parity + row, sum);
     Columns::write(sum, word, buffer.parity(row));
   };
 
@@ -170,12 +173,19 @@ HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t rows, std::u
     total = Columns::add(total, partial[row]);
   }
   columns.set(first_parity, total);
-  const int back = odd_shift == 0 ? 0 : code.z - odd_shift;
-  finish(0, columns.rotated({static_cast<std::uint16_t>(back), static_cast<std::uint16_t>(first_parity)}));
+  // All from that one copy, since a column that has just been set is slow to load.
+  const auto first_at = [&](int shift) HWY_ATTR {
+    const int turn = shift - odd_shift + (shift < odd_shift ? code.z : 0);
+    return columns.rotated({static_cast<std::uint16_t>(turn), static_cast<std::uint16_t>(first_parity)});
+  };
+  std::array<typename Columns::Sum, kCoreRows> parity;
+  parity[0] = first_at(0);
   for (int row = 0; row + 1 < kCoreRows; ++row) {
-    const std::span<const Edge> known = parity_edges[row].first(parity_edges[row].size() - 1);
-    finish(row + 1, Columns::add(partial[row], sum_of(known)));
+    parity[row + 1] = row == 0 ? partial[row] : Columns::add(partial[row], parity[row]);
+    if (const Edge edge = parity_edges[row][0]; edge.column == first_parity)
+      parity[row + 1] = Columns::add(parity[row + 1], first_at(edge.shift));
   }
+  for (int row = 0; row < kCoreRows; ++row) finish(row, parity[row]);
 
   for (rows = rows >> kCoreRows << kCoreRows; rows != 0; rows &= rows - 1) {
     const int row = std::countr_zero(rows);

@@ -11,7 +11,7 @@ HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-void multiply_out(std::uint32_t c_init, int qm, int first, int symbols, BitPlanes out) {
+void multiply_out(std::uint32_t c_init, int qm, int first, int symbols, bool adds, BitPlanes out) {
   const hn::ScalableTag<std::uint64_t> d;
   const hn::Repartition<std::uint8_t, decltype(d)> d8;
   const GoldTable& table = gold_table(qm);
@@ -39,7 +39,9 @@ void multiply_out(std::uint32_t c_init, int qm, int first, int symbols, BitPlane
       const auto numerator = hn::Set(d, numerators[plane]);
       const auto straddling = hn::CombineShiftRightBytes<8>(d, hn::CLMulUpper(here, numerator),
                                                             hn::CLMulLower(before, numerator));
-      hn::StoreU(hn::CLMulLower(here, numerator) ^ straddling, d, out.words + plane * out.stride + word);
+      const auto bits = hn::CLMulLower(here, numerator) ^ straddling;
+      std::uint64_t* to = out.words + plane * out.stride + word;
+      hn::StoreU(adds ? bits ^ hn::LoadU(d, to) : bits, d, to);
     }
   }
 }
@@ -53,7 +55,11 @@ namespace ranpool::nr {
 HWY_EXPORT(multiply_out);
 
 void gold_planes(std::uint32_t c_init, int qm, int first, int symbols, BitPlanes out) {
-  HWY_DYNAMIC_DISPATCH(multiply_out)(c_init, qm, first, symbols, out);
+  HWY_DYNAMIC_DISPATCH(multiply_out)(c_init, qm, first, symbols, false, out);
+}
+
+void add_gold_planes(std::uint32_t c_init, int qm, int symbols, BitPlanes bits) {
+  HWY_DYNAMIC_DISPATCH(multiply_out)(c_init, qm, 0, symbols, true, bits);
 }
 
 }  // namespace ranpool::nr

@@ -13,6 +13,8 @@ inline constexpr int kMaxCodedSymbols = kMaxElements * kMaxLayers;
 /// The pseudo-random sequence of TS 38.211 5.2.1 as qm planes: bit i of plane j is `c((first + i) qm + j)`.
 /// Costs the same wherever it starts. `first + symbols` is at most kMaxCodedSymbols.
 void gold_planes(std::uint32_t c_init, int qm, int first, int symbols, BitPlanes out);
+/// Adds the sequence from its start to `bits`, modulo 2.
+void add_gold_planes(std::uint32_t c_init, int qm, int symbols, BitPlanes bits);
 
 /// Builds the tables, which the first call of `gold_planes` would otherwise do.
 void prepare_gold_tables();

@@ -45,7 +45,10 @@ void gather_points(BitPlanes planes, std::size_t first, std::size_t count, Point
     for (int plane = 0; plane < Qm; ++plane) {
       const int bit = (plane % 2 == 0 ? Qm : Qm / 2) - 1 - plane / 2;
       const auto set = hn::LoadMaskBits(d, as_bytes(planes.words + plane * planes.stride) + (first + at) / 8);
-      points |= hn::IfThenElseZero(set, hn::Set(d, 1 << bit));
+      const auto value = hn::Set(d, 1 << bit);
+      // With mask registers, a masked sum is one step.
+      points = HWY_TARGET <= HWY_AVX3 ? hn::IfThenElse(set, points + value, points)
+                                      : points | hn::IfThenElseZero(set, value);
     }
     hn::StoreU(points, d, out + at);
   }
@@ -79,15 +82,32 @@ HWY_FLATTEN void place_pilots(const PdschPdu& pdu, int symbol, std::size_t layer
 }
 
 /// Deals `elements` points to each layer's row.
-void deal(const Point* points, int layers, int elements, Point* out, std::size_t stride) {
+template <int Layers>
+void deal_to(const Point* points, int elements, Point* out, std::size_t stride) {
   const hn::ScalableTag<Point> d;
+  const auto split = [d](auto& first, auto& second) HWY_ATTR {
+    const auto even = hn::ConcatEven(d, second, first);
+    second = hn::ConcatOdd(d, second, first);
+    first = even;
+  };
   for (int at = 0; at < elements; at += hn::Lanes(d)) {
-    hn::Vec<decltype(d)> each[kMaxLayers] = {hn::LoadU(d, points + at)};
-    if (layers == 2) hn::LoadInterleaved2(d, points + 2 * at, each[0], each[1]);
-    if (layers == 3) hn::LoadInterleaved3(d, points + 3 * at, each[0], each[1], each[2]);
-    if (layers == 4) hn::LoadInterleaved4(d, points + 4 * at, each[0], each[1], each[2], each[3]);
-    for (int layer = 0; layer < layers; ++layer) hn::StoreU(each[layer], d, out + layer * stride + at);
+    hn::Vec<decltype(d)> each[Layers];
+    for (int index = 0; index < Layers; ++index)
+      each[index] = hn::LoadU(d, points + Layers * at + index * hn::Lanes(d));
+    if constexpr (Layers % 2 == 0) split(each[0], each[1]);
+    if constexpr (Layers == 3) hn::LoadInterleaved3(d, points + 3 * at, each[0], each[1], each[2]);
+    if constexpr (Layers == 4) {
+      split(each[2], each[3]);
+      split(each[0], each[2]);
+      split(each[1], each[3]);
+    }
+    for (int layer = 0; layer < Layers; ++layer) hn::StoreU(each[layer], d, out + layer * stride + at);
   }
+}
+
+void deal(const Point* points, int layers, int elements, Point* out, std::size_t stride) {
+  static constexpr std::array kByLayers = {deal_to<1>, deal_to<2>, deal_to<3>, deal_to<4>};
+  kByLayers[layers - 1](points, elements, out, stride);
 }
 
 /// Calls `visit(subcarriers)` with those that have data, for each allocated PRB of a symbol.

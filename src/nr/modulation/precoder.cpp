@@ -39,10 +39,11 @@ void symbol_levels(std::array<int, 2> bits, const Point* points, int count, Leve
   }
 }
 
-void clear_reserved(const PdschPdu& pdu, Level* grid) {
+template <class Element>
+void clear_reserved(const PdschPdu& pdu, Element* grid) {
   for (const ReservedPattern& pattern : pdu.reserved) {
     for (SymbolMask symbols = pattern.symbols; symbols != 0; symbols &= symbols - 1) {
-      Level* own = grid + std::countr_zero(symbols) * pdu.subcarriers();
+      Element* own = grid + std::countr_zero(symbols) * pdu.subcarriers();
       pdu.rb_bitmap.for_each_run([&](int first, int prbs) HWY_ATTR {
         for (int prb = first; prb < first + prbs; ++prb, own += kSubcarriersPerPrb) {
           if (!pattern.rb_bitmap.has(prb)) continue;
@@ -54,11 +55,103 @@ void clear_reserved(const PdschPdu& pdu, Level* grid) {
   }
 }
 
-HWY_INLINE ComplexVector load_levels(const Level* levels) {
-  const auto pairs = hn::PromoteTo(
-      Pairs(), hn::LoadU(hn::Rebind<std::int16_t, Pairs>(), reinterpret_cast<const std::int16_t*>(levels)));
-  return {hn::ConvertTo(Floats(), hn::ShiftRight<24>(hn::ShiftLeft<24>(pairs))),
-          hn::ConvertTo(Floats(), hn::ShiftRight<8>(pairs))};
+/// Precodes symbols of one kind: with pilots, with data alone, or with nothing.
+template <int Layers>
+class SymbolPrecoder {
+ public:
+  HWY_INLINE SymbolPrecoder(const PdschPdu& pdu, const Precoding& precoding, int symbol)
+      : ports_(precoding.ports) {
+    const SubcarrierMask data = pdu.data_subcarriers(symbol);
+    const auto width = [&](int odd) { return has_bit(data, odd) ? pdu.qam_mod_order / 2 : 1; };
+    const PairVector bits = hn::OddEven(hn::Set(Pairs(), width(1)), hn::Set(Pairs(), width(0)));
+    q_lift_ = hn::Set(Pairs(), 32) - bits;
+    i_lift_ = q_lift_ - bits;
+    field_ = hn::Set(Pairs(), -1) << q_lift_;
+    half_ = hn::Set(Pairs(), 1 << 30) >> (bits - hn::Set(Pairs(), 1));
+    for (int layer = 0; layer < Layers; ++layer) {
+      const std::array<int, 2> sent = field_bits(pdu, layer, symbol);
+      const auto unit = [&](int odd) HWY_ATTR {
+        const float amplitude = has_bit(data, odd) ? precoding.data_amplitude : precoding.dmrs_amplitude;
+        return all(sent[odd] == 0 ? 0 : amplitude * unit_level(2 * sent[odd]) * (1 << sent[odd]) * 0x1p-31F);
+      };
+      const FloatVector scale = hn::OddEven(unit(1), unit(0));
+      for (int port = 0; port < ports_; ++port) {
+        const ComplexVector weight = all(precoding.weights[port][layer]) * scale;
+        weights_[port][layer] = {weight.re, weight.im - weight.re, weight.im + weight.re};
+      }
+    }
+  }
+
+  /// `count` elements from `first` on. Writes nothing past them, where the next port's grid may start.
+  HWY_INLINE void precode(const PointGrid& points, std::size_t first, std::size_t count, Iq* out) const {
+    const std::size_t end = first + count;
+    for (; first + kFloatLanes <= end; first += kFloatLanes) {
+      precode(points, first, [&](int port, hn::Vec<Parts> samples) HWY_ATTR {
+        hn::StoreU(samples, Parts(), &out[port * points.elements + first].i);
+      });
+    }
+    if (first == end) return;
+    precode(points, first, [&](int port, hn::Vec<Parts> samples) HWY_ATTR {
+      hn::BlendedStore(hn::BitCast(Pairs(), samples), hn::FirstN(Pairs(), end - first), Pairs(),
+                       reinterpret_cast<std::int32_t*>(&out[port * points.elements + first]));
+    });
+  }
+
+ private:
+  /// A complex product takes three real ones, by Gauss: both parts start from that of `i + q`.
+  struct Factors {
+    FloatVector both;
+    FloatVector i;
+    FloatVector q;
+  };
+
+  template <class Put>
+  HWY_INLINE void precode(const PointGrid& points, std::size_t at, Put put) const {
+    Factors levels[Layers];
+    HWY_UNROLL(4)
+    for (int layer = 0; layer < Layers; ++layer) {
+      const PairVector fields =
+          hn::PromoteTo(Pairs(), hn::LoadU(hn::Rebind<Point, Pairs>(), &points.layer(layer)[at]));
+      // A field at the top of a word, with a 1 below it, is its level times a power of 2.
+      const FloatVector i = hn::ConvertTo(Floats(), hn::OrAnd(half_, fields << i_lift_, field_));
+      const FloatVector q = hn::ConvertTo(Floats(), half_ | fields << q_lift_);
+      levels[layer] = {i + q, i, q};
+    }
+    HWY_UNROLL(4)
+    for (int port = 0; port < kMaxPorts; ++port) {
+      if (port == ports_) break;
+      FloatVector shared = all(0.0F);
+      HWY_UNROLL(4)
+      for (int layer = 0; layer < Layers; ++layer)
+        shared = hn::MulAdd(levels[layer].both, weights_[port][layer].both, shared);
+      ComplexVector sum = {shared, shared};
+      HWY_UNROLL(4)
+      for (int layer = 0; layer < Layers; ++layer) {
+        sum = {hn::NegMulAdd(levels[layer].q, weights_[port][layer].q, sum.re),
+               hn::MulAdd(levels[layer].i, weights_[port][layer].i, sum.im)};
+      }
+      put(port, narrow(sum.re, sum.im));
+    }
+  }
+
+  int ports_;
+  PairVector i_lift_;
+  PairVector q_lift_;
+  PairVector field_;
+  PairVector half_;
+  Factors weights_[kMaxPorts][Layers];
+};
+
+template <int Layers>
+HWY_FLATTEN void precode_layers(const PdschPdu& pdu, const Precoding& precoding, PointGrid points, Iq* out) {
+  const int row = pdu.subcarriers();
+  const SymbolMask changes = (pdu.symbols() ^ pdu.symbols() >> 1) |
+                             (pdu.dmrs_symb_pos ^ pdu.dmrs_symb_pos >> 1) | 1U << (kGridSymbols - 1);
+  for (int symbol = 0; symbol < kGridSymbols;) {
+    const int alike = std::countr_zero(changes >> symbol) + 1;
+    SymbolPrecoder<Layers>(pdu, precoding, symbol).precode(points, symbol * row, alike * row, out);
+    symbol += alike;
+  }
 }
 
 }  // namespace
@@ -73,25 +166,11 @@ void write_levels(const PdschPdu& pdu, const PointGrid& points, Level* out) {
   }
 }
 
-void write_ports(const PdschPdu& pdu, const Precoding& precoding, const Level* levels, Iq* out) {
-  const int row = pdu.subcarriers();
-  const float data = precoding.data_amplitude * unit_level(pdu.qam_mod_order);
-  const float pilot = precoding.dmrs_amplitude * unit_level(2);
-  for (int port = 0; port < precoding.ports; ++port) {
-    for (int symbol = 0; symbol < kGridSymbols; ++symbol, out += row) {
-      const SubcarrierMask subcarriers = pdu.data_subcarriers(symbol);
-      const FloatVector scale = hn::OddEven(all(has_bit(subcarriers, 1) ? data : pilot),
-                                            all(has_bit(subcarriers, 0) ? data : pilot));
-      for (int at = 0; at < row; at += kFloatLanes) {
-        ComplexVector sum = all(Complex());
-        for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
-          sum = add_product(sum, load_levels(levels + (layer * kGridSymbols + symbol) * row + at),
-                            all(precoding.weights[port][layer]));
-        }
-        store(sum * scale, out + at);
-      }
-    }
-  }
+void write_ports(const PdschPdu& pdu, const Precoding& precoding, const PointGrid& points, Iq* out) {
+  static constexpr std::array kByLayers = {precode_layers<1>, precode_layers<2>, precode_layers<3>,
+                                           precode_layers<4>};
+  kByLayers[pdu.nr_of_layers - 1](pdu, precoding, points, out);
+  for (int port = 0; port < precoding.ports; ++port) clear_reserved(pdu, out + port * points.elements);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
@@ -107,8 +186,8 @@ void points_to_levels(const PdschPdu& pdu, const PointGrid& points, Level* out) 
   HWY_DYNAMIC_DISPATCH(write_levels)(pdu, points, out);
 }
 
-void precode(const PdschPdu& pdu, const Precoding& precoding, const Level* levels, Iq* out) {
-  HWY_DYNAMIC_DISPATCH(write_ports)(pdu, precoding, levels, out);
+void precode(const PdschPdu& pdu, const Precoding& precoding, const PointGrid& points, Iq* out) {
+  HWY_DYNAMIC_DISPATCH(write_ports)(pdu, precoding, points, out);
 }
 
 }  // namespace ranpool::nr

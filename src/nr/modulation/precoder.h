@@ -23,6 +23,6 @@ struct Level {
 void points_to_levels(const PdschPdu& pdu, const PointGrid& points, Level* out);
 
 /// Writes a grid for each port. It rounds and saturates.
-void precode(const PdschPdu& pdu, const Precoding& precoding, const Level* levels, Iq* out);
+void precode(const PdschPdu& pdu, const Precoding& precoding, const PointGrid& points, Iq* out);
 
 }  // namespace ranpool::nr

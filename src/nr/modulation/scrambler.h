@@ -18,11 +18,10 @@ class Scrambler {
   /// `format.symbols` bits, with the layers of each resource element in turn, and lasts until the next call.
   BitPlanes encode(const Pdu& pdu, const TransportFormat& format, Bytes block);
   /// The second half of that, in place, for bits that hold more than a block.
-  void scramble(const Pdu& pdu, int symbols, BitPlanes bits);
+  static void scramble(const Pdu& pdu, int symbols, BitPlanes bits);
 
  private:
   AlignedVector<std::uint64_t> coded_;
-  AlignedVector<std::uint64_t> sequence_;
 };
 
 }  // namespace ranpool::nr

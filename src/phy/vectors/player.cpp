@@ -68,7 +68,7 @@ VectorPlayer::Sent VectorPlayer::transmit(const PdschVector& vector) {
   nr::points_to_levels(pdu, points, sent.levels.data());
   if (vector.precoding) {
     sent.samples.resize(vector.precoding->ports * points.elements + nr::kPadding);
-    nr::precode(pdu, *vector.precoding, sent.levels.data(), sent.samples.data());
+    nr::precode(pdu, *vector.precoding, points, sent.samples.data());
     sent.samples.resize(sent.samples.size() - nr::kPadding);
   }
   sent.levels.resize(sent.levels.size() - nr::kPadding);

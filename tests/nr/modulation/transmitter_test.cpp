@@ -12,11 +12,14 @@ class Transmitter : public EveryTarget {
  protected:
   std::vector<Level> levels_of(const PdschPdu& pdu, Bytes block) {
     const TransportFormat format = make_format(pdu);
-    const PointGrid points = mapper_.map(pdu, format, scrambler_.encode(pdu, format, block));
+    points = mapper_.map(pdu, format, scrambler_.encode(pdu, format, block));
     std::vector<Level> levels(pdu.nr_of_layers * points.elements + kPadding);
     points_to_levels(pdu, points, levels.data());
     return levels;
   }
+
+  /// Of the last `levels_of`.
+  PointGrid points{};
 
  private:
   Scrambler scrambler_{kMaxLayers};
@@ -49,7 +52,7 @@ TEST_P(Transmitter, PrecodingWeighsEachLayersDataAndPilots) {
     const std::vector<Level> levels = levels_of(pdu, random_bytes(pdu.tb_size, random));
     const int elements = grid_elements(pdu.rb_bitmap.count());
     std::vector<Iq> samples(precoding.ports * elements + kPadding);
-    precode(pdu, precoding, levels.data(), samples.data());
+    precode(pdu, precoding, points, samples.data());
     samples.resize(samples.size() - kPadding);
     ASSERT_LT(reference::precoding_error(pdu, precoding, levels, samples), 0.8F) << "PDU " << valid;
   }
