@@ -62,16 +62,28 @@ void expand_of(const std::uint8_t* first, int width, int prbs, int gain_shift, n
   const auto head = hn::LoadDup128(ByteTag(), layout.head.data());
   const auto tail = hn::LoadDup128(ByteTag(), layout.tail.data());
   const auto lift = hn::LoadDup128(Unsigned(), layout.lift.data());
+  const std::size_t prb_bytes = bfp_prb_bytes(width);
   const std::uint32_t* factors = &kFactors[gain_shift];
   for (int run = 0; run < runs.count; ++run) {
     const std::uint8_t* bytes = first + run * runs.bytes_apart;
     auto* out = reinterpret_cast<std::int16_t*>(samples + run * runs.samples_apart);
-    for (int prb = 0; prb < prbs; ++prb, bytes += bfp_prb_bytes(width), out += kGroups * kGroupValues) {
-      const auto factor =
-          hn::BitCast(Unsigned(), hn::Set(hn::ScalableTag<std::uint32_t>(), factors[bytes[0] & 15]));
-      for (std::size_t group = 0; group < kGroups; group += kBlocks) {
-        const auto packed =
-            load_blocks(ByteTag(), bytes + 1 + group * width, group + 1 < kGroups ? width : 0);
+    // As many PRBs as a vector has blocks fill three vectors, each of which has parts of two at most.
+    for (int left = prbs; left > 0; left -= kBlocks, bytes += kBlocks * prb_bytes) {
+      const auto factor_of = [&](std::size_t prb) HWY_ATTR {
+        return hn::BitCast(Unsigned(),
+                           hn::Set(hn::ScalableTag<std::uint32_t>(), factors[bytes[prb * prb_bytes] & 15]));
+      };
+      HWY_UNROLL(3)
+      for (std::size_t group = 0; group < kGroups * kBlocks;
+           group += kBlocks, out += kBlocks * kGroupValues) {
+        const std::size_t prb = group / kGroups;
+        if (static_cast<int>(prb) >= left) break;
+        const std::size_t own = kGroups - group % kGroups;
+        const auto factor = own >= kBlocks ? factor_of(prb)
+                                           : hn::IfThenElse(hn::FirstN(Unsigned(), own * kGroupValues),
+                                                            factor_of(prb), factor_of(prb + 1));
+        const auto packed = gather_blocks(
+            ByteTag(), [=](std::size_t at) { return bytes + at / kGroups + 1 + at * width; }, group);
         auto top = hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, head)) * lift;
         if (NeedsTail) {
           const auto third = hn::ShiftLeft<8>(hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, tail)));
@@ -79,7 +91,7 @@ void expand_of(const std::uint8_t* first, int width, int prbs, int gain_shift, n
         }
         const auto mantissas =
             hn::BitCast(Unsigned(), hn::ShiftRightSame(hn::BitCast(Signed(), top), 16 - width));
-        hn::StoreU(hn::BitCast(Signed(), mantissas * factor), Signed(), out + group * kGroupValues);
+        hn::StoreU(hn::BitCast(Signed(), mantissas * factor), Signed(), out);
       }
     }
   }
@@ -207,8 +219,9 @@ HWY_INLINE void compress_prbs(const nr::Iq* samples, int width, std::uint8_t* ou
   hn::Vec<Signed> groups[kGroups];
   auto magnitudes = hn::Zero(d);
   for (std::size_t group = 0; group < kGroups; ++group) {
-    groups[group] =
-        hn::BitCast(d, load_blocks(ByteTag(), bytes + group * kBlockBytes, kGroups * kBlockBytes));
+    groups[group] = hn::BitCast(d, gather_blocks(ByteTag(), [=](std::size_t prb) {
+                                  return bytes + (prb * kGroups + group) * kBlockBytes;
+                                }));
     magnitudes |= groups[group] ^ hn::BroadcastSignBit(groups[group]);
   }
   const auto exponents = exponents_for(magnitudes, width);

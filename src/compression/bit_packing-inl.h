@@ -21,15 +21,15 @@ inline constexpr std::size_t kBlockBytes = 16;
 using ByteTag = hn::ScalableTag<std::uint8_t>;
 inline constexpr std::size_t kBlocks = hn::MaxLanes(ByteTag()) / kBlockBytes;
 
-/// Fills each block from its own address, `stride` bytes after the last.
-template <class D>
-HWY_INLINE hn::Vec<D> load_blocks(D d, const std::uint8_t* bytes, std::size_t stride) {
+/// Fills each block from `address_of(block)`.
+template <class D, class AddressOf>
+HWY_INLINE hn::Vec<D> gather_blocks(D d, AddressOf address_of, std::size_t first = 0) {
   if constexpr (hn::MaxLanes(D()) == kBlockBytes) {
-    return hn::LoadU(d, bytes);
+    return hn::LoadU(d, address_of(first));
   } else {
     const hn::Half<D> half;
-    const std::size_t upper = hn::MaxLanes(half) / kBlockBytes * stride;
-    return hn::Combine(d, load_blocks(half, bytes + upper, stride), load_blocks(half, bytes, stride));
+    const std::size_t upper = first + hn::MaxLanes(half) / kBlockBytes;
+    return hn::Combine(d, gather_blocks(half, address_of, upper), gather_blocks(half, address_of, first));
   }
 }
 

@@ -102,6 +102,30 @@ TEST_P(AnyShape, RandomShapesDecodeNearCapacity) {
   }
 }
 
+// The equaliser's sums are integers, and its taps share one scale.
+TEST_P(AnyShape, SamplesMayBeLoudOrQuietAndAntennasUnequal) {
+  for (const nr::PerAntenna peaks :
+       {nr::PerAntenna{32767, 32767, 32767, 32767}, {300, 300, 300, 300}, {32767, 300, 32767, 3000}}) {
+    const auto amplify = [&](PuschTransmission& heard) {
+      const std::size_t each = heard.samples.size() / peaks.size();
+      for (std::size_t antenna = 0; antenna < peaks.size(); ++antenna) {
+        const std::span own = std::span(heard.samples).subspan(antenna * each, each);
+        int peak = 1;
+        for (const nr::Iq sample : own) peak = std::max({peak, std::abs(sample.i), std::abs(sample.q)});
+        const auto scaled = [&](int part) {
+          return static_cast<std::int16_t>(std::lrint(peaks[antenna] * part / peak));
+        };
+        for (nr::Iq& sample : own) sample = {scaled(sample.i), scaled(sample.q)};
+      }
+    };
+    for (int layers = 1; layers <= nr::kMaxLayers; ++layers) {
+      const PuschPdu pdu = pusch_of(70, {8, 800}, [&](PuschPdu& own) { own.nr_of_layers = layers; });
+      EXPECT_TRUE(delivers(pdu, {.antennas = 4, .snr_db = 32}, amplify))
+          << layers << " layers, " << peaks[0] << " and " << peaks[1];
+    }
+  }
+}
+
 // H140. As on a test bench, where each layer has a cable of its own and there is no noise.
 TEST_P(AnyShape, AnAntennaMayHearOnlyOneLayer) {
   Random random(2);

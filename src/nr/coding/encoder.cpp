@@ -46,12 +46,20 @@ void copy_bits(const std::uint8_t* from, unsigned from_bit, std::uint8_t* to, un
 
 }  // namespace
 
-/// `message` may be read a vector past its end.
-void encode_padded(const Code& code, int rv, Bytes message, int qm, int first_symbol, int symbols,
-                   BitPlanes out) {
+/// `message` may be read a vector past its end. If it is too short for the code, it gets a code block's CRC.
+HWY_FLATTEN void encode_padded(const Code& code, int rv, Bytes message, int qm, int first_symbol, int symbols,
+                               BitPlanes out) {
   // The code word by CircularBuffer's positions, first bit lowest.
   HWY_ALIGN std::array<std::uint8_t, CircularBuffer::kMaxEnd / 8 + 2 * HWY_MAX_BYTES> word;
+  const bool adds_crc = std::ssize(message) < code.message_bits / 8;
+  std::uint32_t check = adds_crc ? crc(Crc::k24B, message) << 8 : 0;
   reverse_bits(message, word.data());
+  if (adds_crc) {
+    check = (check & 0x55555555) << 1 | (check >> 1 & 0x55555555);
+    check = (check & 0x33333333) << 2 | (check >> 2 & 0x33333333);
+    check = __builtin_bswap32((check & 0x0F0F0F0F) << 4 | (check >> 4 & 0x0F0F0F0F));
+    std::memcpy(&word[message.size()], &check, sizeof check);
+  }
   const CircularBuffer buffer(code);
   append_parity(code, buffer.rows_used(rv, qm * symbols), word.data());
 
@@ -75,7 +83,8 @@ static_assert(std::endian::native == std::endian::little, "bit strings are read 
 
 HWY_EXPORT(encode_padded);
 
-using PaddedMessage = std::array<std::uint8_t, kMaxCodeBlockBits / 8 + 64>;
+constexpr std::size_t kReadPast = 64;
+using PaddedMessage = std::array<std::uint8_t, kMaxCodeBlockBits / 8 + kReadPast>;
 
 }  // namespace
 
@@ -92,16 +101,17 @@ void encode(const TransportFormat& format, int rv, Bytes block, BitPlanes out) {
   prefetch(&lifted_graph(format.code), sizeof(Graph) * 2 / 3);
   const std::size_t segment = format.segment_bytes();
   alignas(64) PaddedMessage padded;
-  const Bytes message(padded.data(), format.code.message_bits / 8);
   for (int index = 0; index < format.code_blocks; ++index) {
     const Bytes data = block.subspan(index * segment, std::min(segment, block.size() - index * segment));
-    copy_bytes(data, padded.data());
     // The block came from another core. Its own CRC waits for the last code block, when all of it is here.
     const Bytes later = block.subspan(index * segment + data.size());
     prefetch(later.data(), std::min(segment, later.size()));
-    if (data.size() < segment) write_crc(format.crc, crc(format.crc, block), &padded[data.size()]);
-    if (format.code_blocks > 1)
-      write_crc(Crc::k24B, crc(Crc::k24B, message.first(segment)), &padded[segment]);
+    Bytes message = data;
+    if (later.size() < kReadPast) {
+      copy_bytes(data, padded.data());
+      if (data.size() < segment) write_crc(format.crc, crc(format.crc, block), &padded[data.size()]);
+      message = {padded.data(), segment};
+    }
     HWY_DYNAMIC_DISPATCH(encode_padded)
     (format.code, rv, message, format.qm, format.first_symbol(index), format.symbols_of(index), out);
   }

@@ -76,7 +76,7 @@ class Layers {
 
   /// The punctured columns start with no information, and until they have some no row can tell any other
   /// column anything. So a first pass answers only them, at a third of an iteration's cost.
-  void prime() {
+  HWY_FLATTEN void prime() {
     rotation_.follow(all_.priming_from, all_.priming_turn, all_.priming_edges + kMaxSharedColumns, code_.z,
                      workspace_);
     first_exit_ = all_.priming_edges;
@@ -163,10 +163,17 @@ class Layers {
       const auto read = rotation.reader(workspace, edge, vector);
       Soft parity = extension ? hn::LoadU(kSoft, own + vector * kLanes) : hn::Set(kSoft, kMaxCertainty);
       Magnitude least = hn::Min(magnitude(parity), hn::Set(kUnsigned, kMaxCertainty));
-      for (std::size_t i = kPunctured; i < edges; ++i) {
+      const auto hear = [&](std::size_t i) HWY_ATTR {
         const Soft told = read(i);
         least = hn::Min(least, magnitude(told));
         parity = hn::Xor(parity, told);
+        pin(parity);
+      };
+      if (edges == kMaxDegree) {
+        HWY_UNROLL(19)
+        for (int i = kPunctured; i < kMaxDegree; ++i) hear(i);
+      } else {
+        for (std::size_t i = kPunctured; i < edges; ++i) hear(i);
       }
       const Soft told[2] = {read(0), kPunctured == 2 ? read(1) : hn::Set(kSoft, kMaxCertainty)};
       HWY_UNROLL(2)

@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "nr/coding/circular_buffer.h"
+#include "nr/coding/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
@@ -110,12 +111,13 @@ class VectorColumns {
 #if HWY_TARGET == HWY_AVX3_DL
     // The column's number and the shift's whole words, side by side, count words from the first column.
     constexpr std::uint32_t kWordBits = 0xFFFF0000 | (kBytes / 4 - 1) << 6;
-    const std::size_t words = _pext_u32(std::bit_cast<std::uint32_t>(edge), kWordBits);
+    const std::size_t words = _pext_u64(std::bit_cast<std::uint32_t>(edge), kWordBits);
     const std::uint8_t* first = reinterpret_cast<const std::uint8_t*>(&columns_) + 8 * words;
     // One instruction shifts across two words, by the lowest six bits of its count.
     const auto low = load_bytes(D(), first).raw;
     const auto high = load_bytes(D(), first + 8).raw;
-    const auto count = hn::Set(hn::Repartition<std::uint32_t, D>(), std::bit_cast<std::uint32_t>(edge)).raw;
+    const auto count =
+        hn::Set(hn::Repartition<std::uint32_t, D>(), std::bit_cast<std::uint32_t>(*pinned(&edge))).raw;
     if constexpr (kBytes == 16) return {{{_mm_shrdv_epi64(low, high, count)}}};
     if constexpr (kBytes == 32) return {{{_mm256_shrdv_epi64(low, high, count)}}};
     if constexpr (kBytes == 64) return {{{_mm512_shrdv_epi64(low, high, count)}}};
@@ -139,13 +141,20 @@ class VectorColumns {
 };
 
 template <class Columns>
-HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t rows, std::uint8_t* word) {
+HWY_NOINLINE HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t rows, std::uint8_t* word) {
   const Graph& graph = lifted_graph(code);
   const CircularBuffer buffer(code);
   const int first_parity = message_columns(code.graph);
   Columns columns(code.z);
   const auto sum_of = [&](std::span<const Edge> edges) HWY_ATTR {
     auto sum = Columns::zero();
+    // Graph 1's core rows, without a loop's steps.
+    constexpr std::size_t kLong = 16;
+    if (edges.size() >= kLong) {
+      HWY_UNROLL(16)
+      for (std::size_t at = 0; at < kLong; ++at) sum = Columns::add(sum, columns.rotated(edges[at]));
+      edges = edges.subspan(kLong);
+    }
     for (const Edge& edge : edges) sum = Columns::add(sum, columns.rotated(edge));
     return sum;
   };

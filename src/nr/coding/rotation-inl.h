@@ -28,12 +28,12 @@ class ByLoading {
   static void follow(const Routes::Table& from, const Routes::Table& turns, int edges, int z,
                      Decoder::Workspace& workspace) {
     const hn::Repartition<std::uint16_t, decltype(kSoft)> d;
-    for (int vector = 0; vector < vectors(z); ++vector) {
-      for (int edge = 0; edge < edges; edge += kLanes / 2) {
-        const auto at = hn::Add(hn::Load(d, &turns[edge]), hn::Set(d, vector * kLanes));
-        const auto wrapped = hn::Min(at, hn::Sub(at, hn::Set(d, z)));
-        hn::Store(hn::Add(hn::Load(d, &from[edge]), wrapped), d, &workspace.sources[vector][edge]);
-      }
+    const int count = vectors(z);
+    for (int edge = 0; edge < edges; edge += kLanes / 2) {
+      const auto start = hn::Load(d, &from[edge]);
+      auto at = hn::Load(d, &turns[edge]);
+      for (int vector = 0; vector < count; ++vector, at += hn::Set(d, kLanes))
+        hn::Store(start + hn::Min(at, at - hn::Set(d, z)), d, &workspace.sources[vector][edge]);
     }
   }
 

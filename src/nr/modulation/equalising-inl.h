@@ -109,7 +109,15 @@ HWY_NOINLINE HWY_FLATTEN void equalise_layers(const Equaliser& equaliser, const 
     for (int at = -lead; at < stretch.subcarriers;) {
       const int end = std::min(at + SampleWindow::kSubcarriers, stretch.subcarriers);
       Matching<Layers, Drifts> matching(filter, window, symbol, stretch.first_subcarrier + at, end - at);
-      for (; at < end; at += kFloatLanes) scale.put(matching.next().solve(noise), out + at * Layers);
+      // A vector ahead, since the processor does not look far enough to overlap two of these long steps.
+      Separated<Layers> layers = matching.next().solve(noise);
+      for (; at + kFloatLanes < end; at += kFloatLanes) {
+        const NormalEquations<Layers> next = matching.next();
+        scale.put(layers, out + at * Layers);
+        layers = next.solve(noise);
+      }
+      scale.put(layers, out + at * Layers);
+      at = end;
     }
     if (Layers <= 2 && stretch.elements < stretch.subcarriers)
       keep_odd_subcarriers<std::conditional_t<Layers == 1, std::int16_t, std::int32_t>>(stretch.elements,

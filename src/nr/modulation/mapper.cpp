@@ -40,17 +40,18 @@ template <int Qm>
 void gather_points(BitPlanes planes, std::size_t first, std::size_t count, Point* out) {
   const hn::ScalableTag<Point> d;
   for (std::size_t at = 0; at < count; at += hn::Lanes(d)) {
-    auto points = hn::Zero(d);
+    hn::Vec<decltype(d)> axes[] = {hn::Zero(d), hn::Zero(d)};
 #pragma GCC unroll 8
     for (int plane = 0; plane < Qm; ++plane) {
       const int bit = (plane % 2 == 0 ? Qm : Qm / 2) - 1 - plane / 2;
       const auto set = hn::LoadMaskBits(d, as_bytes(planes.words + plane * planes.stride) + (first + at) / 8);
       const auto value = hn::Set(d, 1 << bit);
+      auto& points = axes[plane % 2];
       // With mask registers, a masked sum is one step.
       points = HWY_TARGET <= HWY_AVX3 ? hn::IfThenElse(set, points + value, points)
                                       : points | hn::IfThenElseZero(set, value);
     }
-    hn::StoreU(points, d, out + at);
+    hn::StoreU(axes[0] | axes[1], d, out + at);
   }
 }
 
@@ -101,7 +102,10 @@ void deal_to(const Point* points, int elements, Point* out, std::size_t stride) 
       split(each[0], each[2]);
       split(each[1], each[3]);
     }
-    for (int layer = 0; layer < Layers; ++layer) hn::StoreU(each[layer], d, out + layer * stride + at);
+    for (int layer = 0; layer < Layers; ++layer) {
+      __builtin_prefetch(out + layer * stride + at + 256, 1);
+      hn::StoreU(each[layer], d, out + layer * stride + at);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #include "nr/modulation/precoder.h"
 
 #include <algorithm>
+#include <cstring>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "nr/modulation/precoder.cpp"
@@ -55,8 +56,8 @@ void clear_reserved(const PdschPdu& pdu, Element* grid) {
   }
 }
 
-/// Precodes symbols of one kind: with pilots, with data alone, or with nothing.
-template <int Layers>
+/// Precodes symbols of one kind: with pilots, or with data alone. It has up to `Ports`.
+template <int Layers, int Ports>
 class SymbolPrecoder {
  public:
   HWY_INLINE SymbolPrecoder(const PdschPdu& pdu, const Precoding& precoding, int symbol)
@@ -75,8 +76,8 @@ class SymbolPrecoder {
         return all(sent[odd] == 0 ? 0 : amplitude * unit_level(2 * sent[odd]) * (1 << sent[odd]) * 0x1p-31F);
       };
       const FloatVector scale = hn::OddEven(unit(1), unit(0));
-      for (int port = 0; port < ports_; ++port) {
-        const ComplexVector weight = all(precoding.weights[port][layer]) * scale;
+      for (int port = 0; port < Ports; ++port) {
+        const ComplexVector weight = all(port < ports_ ? precoding.weights[port][layer] : 0) * scale;
         weights_[port][layer] = {weight.re, weight.im - weight.re, weight.im + weight.re};
       }
     }
@@ -85,16 +86,22 @@ class SymbolPrecoder {
   /// `count` elements from `first` on. Writes nothing past them, where the next port's grid may start.
   HWY_INLINE void precode(const PointGrid& points, std::size_t first, std::size_t count, Iq* out) const {
     const std::size_t end = first + count;
-    for (; first + kFloatLanes <= end; first += kFloatLanes) {
-      precode(points, first, [&](int port, hn::Vec<Parts> samples) HWY_ATTR {
-        hn::StoreU(samples, Parts(), &out[port * points.elements + first].i);
-      });
+    hn::Vec<Parts> samples[Ports];
+    for (;; first += kFloatLanes) {
+      weigh(levels_at(points, first), samples);
+      if (first + kFloatLanes >= end) break;
+      HWY_UNROLL(4)
+      for (int port = 0; port < Ports; ++port) {
+        if (port < 3 || port < ports_)
+          hn::StoreU(samples[port], Parts(), &out[port * points.elements + first].i);
+      }
     }
-    if (first == end) return;
-    precode(points, first, [&](int port, hn::Vec<Parts> samples) HWY_ATTR {
-      hn::BlendedStore(hn::BitCast(Pairs(), samples), hn::FirstN(Pairs(), end - first), Pairs(),
+    HWY_UNROLL(4)
+    for (int port = 0; port < Ports; ++port) {
+      if (port >= ports_) break;
+      hn::BlendedStore(hn::BitCast(Pairs(), samples[port]), hn::FirstN(Pairs(), end - first), Pairs(),
                        reinterpret_cast<std::int32_t*>(&out[port * points.elements + first]));
-    });
+    }
   }
 
  private:
@@ -105,33 +112,37 @@ class SymbolPrecoder {
     FloatVector q;
   };
 
-  template <class Put>
-  HWY_INLINE void precode(const PointGrid& points, std::size_t at, Put put) const {
-    Factors levels[Layers];
+  using Levels = std::array<Factors, Layers>;
+
+  HWY_INLINE Levels levels_at(const PointGrid& points, std::size_t at) const {
+    Levels levels;
     HWY_UNROLL(4)
     for (int layer = 0; layer < Layers; ++layer) {
       const PairVector fields =
-          hn::PromoteTo(Pairs(), hn::LoadU(hn::Rebind<Point, Pairs>(), &points.layer(layer)[at]));
+          hn::PromoteTo(Pairs(), hn::LoadU(hn::Rebind<Point, Pairs>(), points.layer(layer).data() + at));
       // A field at the top of a word, with a 1 below it, is its level times a power of 2.
       const FloatVector i = hn::ConvertTo(Floats(), hn::OrAnd(half_, fields << i_lift_, field_));
       const FloatVector q = hn::ConvertTo(Floats(), half_ | fields << q_lift_);
       levels[layer] = {i + q, i, q};
     }
-    HWY_UNROLL(4)
-    for (int port = 0; port < kMaxPorts; ++port) {
-      if (port == ports_) break;
-      FloatVector shared = all(0.0F);
-      HWY_UNROLL(4)
-      for (int layer = 0; layer < Layers; ++layer)
-        shared = hn::MulAdd(levels[layer].both, weights_[port][layer].both, shared);
-      ComplexVector sum = {shared, shared};
-      HWY_UNROLL(4)
-      for (int layer = 0; layer < Layers; ++layer) {
-        sum = {hn::NegMulAdd(levels[layer].q, weights_[port][layer].q, sum.re),
-               hn::MulAdd(levels[layer].i, weights_[port][layer].i, sum.im)};
-      }
-      put(port, narrow(sum.re, sum.im));
-    }
+    return levels;
+  }
+
+  /// The ports take turns, since each step of one waits for its last.
+  HWY_INLINE void weigh(const Levels& levels, hn::Vec<Parts> (&samples)[Ports]) const {
+    ComplexVector sums[Ports];
+    const auto for_each_weight = [&](auto add) HWY_ATTR {
+      HWY_UNROLL(16)
+      for (int at = 0; at < Layers * Ports; ++at)
+        add(sums[at % Ports], levels[at / Ports], weights_[at % Ports][at / Ports]);
+    };
+    for (ComplexVector& sum : sums) sum.re = all(0.0F);
+    for_each_weight([](ComplexVector& sum, const Factors& level, const Factors& weight)
+                        HWY_ATTR { sum.im = sum.re = hn::MulAdd(level.both, weight.both, sum.re); });
+    for_each_weight([](ComplexVector& sum, const Factors& level, const Factors& weight) HWY_ATTR {
+      sum = {hn::NegMulAdd(level.q, weight.q, sum.re), hn::MulAdd(level.i, weight.i, sum.im)};
+    });
+    for (int port = 0; port < Ports; ++port) samples[port] = narrow(sums[port].re, sums[port].im);
   }
 
   int ports_;
@@ -142,17 +153,26 @@ class SymbolPrecoder {
   Factors weights_[kMaxPorts][Layers];
 };
 
-template <int Layers>
+template <int Layers, int Ports>
 HWY_FLATTEN void precode_layers(const PdschPdu& pdu, const Precoding& precoding, PointGrid points, Iq* out) {
   const int row = pdu.subcarriers();
   const SymbolMask changes = (pdu.symbols() ^ pdu.symbols() >> 1) |
                              (pdu.dmrs_symb_pos ^ pdu.dmrs_symb_pos >> 1) | 1U << (kGridSymbols - 1);
   for (int symbol = 0; symbol < kGridSymbols;) {
     const int alike = std::countr_zero(changes >> symbol) + 1;
-    SymbolPrecoder<Layers>(pdu, precoding, symbol).precode(points, symbol * row, alike * row, out);
+    if (has_bit(pdu.symbols(), symbol)) {
+      SymbolPrecoder<Layers, Ports>(pdu, precoding, symbol).precode(points, symbol * row, alike * row, out);
+    } else {
+      for (int port = 0; port < precoding.ports; ++port)
+        std::memset(out + port * points.elements + symbol * row, 0, alike * row * sizeof(Iq));
+    }
     symbol += alike;
   }
 }
+
+template <int Ports>
+constexpr std::array kPrecoders = {precode_layers<1, Ports>, precode_layers<2, Ports>,
+                                   precode_layers<3, Ports>, precode_layers<4, Ports>};
 
 }  // namespace
 
@@ -167,9 +187,8 @@ void write_levels(const PdschPdu& pdu, const PointGrid& points, Level* out) {
 }
 
 void write_ports(const PdschPdu& pdu, const Precoding& precoding, const PointGrid& points, Iq* out) {
-  static constexpr std::array kByLayers = {precode_layers<1>, precode_layers<2>, precode_layers<3>,
-                                           precode_layers<4>};
-  kByLayers[pdu.nr_of_layers - 1](pdu, precoding, points, out);
+  static constexpr std::array kByPorts = {kPrecoders<1>, kPrecoders<2>, kPrecoders<4>, kPrecoders<4>};
+  kByPorts[precoding.ports - 1][pdu.nr_of_layers - 1](pdu, precoding, points, out);
   for (int port = 0; port < precoding.ports; ++port) clear_reserved(pdu, out + port * points.elements);
 }
 

@@ -39,16 +39,20 @@ struct NormalEquations {
 
  private:
   HWY_INLINE Separated<2> by_cramer(FloatVector noise) const {
-    const ComplexVector cross = {hn::Neg(below[1][0].re), hn::Neg(below[1][0].im)};
+    const ComplexVector cross = below[1][0];
     const FloatVector shared = hn::MulAdd(cross.re, cross.re, cross.im * cross.im);
     const FloatVector first = diagonal[0] + noise;
     const FloatVector second = diagonal[1] + noise;
-    // Rounding could take a gain below 0, where layers arrive alike.
-    return {
-        {add_correlation(right[0] * second, right[1], cross), add_product(right[1] * first, right[0], cross)},
-        {hn::Max(hn::MulSub(diagonal[0], second, shared), all(0.0F)),
-         hn::Max(hn::MulSub(diagonal[1], first, shared), all(0.0F))},
-        {second, first}};
+    const auto less_real = [&](ComplexVector own, ComplexVector other) HWY_ATTR {
+      return ComplexVector{hn::NegMulAdd(other.re, cross.re, own.re),
+                           hn::NegMulAdd(other.im, cross.re, own.im)};
+    };
+    const ComplexVector upper = less_real(right[0] * second, right[1]);
+    const ComplexVector lower = less_real(right[1] * first, right[0]);
+    return {{{hn::NegMulAdd(right[1].im, cross.im, upper.re), hn::MulAdd(right[1].re, cross.im, upper.im)},
+             {hn::MulAdd(right[0].im, cross.im, lower.re), hn::NegMulAdd(right[0].re, cross.im, lower.im)}},
+            {hn::MulSub(diagonal[0], second, shared), hn::MulSub(diagonal[1], first, shared)},
+            {second, first}};
   }
 
   /// By the factors L D L*. With `e` a layer's entry on the inverse's diagonal, its SINR is `1 / (e noise) -

@@ -192,6 +192,44 @@ TEST_P(Decoding, RunsOnlyTheLayersThatReceivedBits) {
   EXPECT_EQ(harq.decode(decoder, 0).layers, 10 + 30);
 }
 
+TEST_P(Decoding, ACleanCodeBlockNeedsNoIterationIfASecondCrcFollows) {
+  Random random(8);
+  Decoder decoder;
+  for (const int mcs : {0, 10, 27}) {
+    Harq several(mcs, 200, random);
+    several.send(0, 40);
+    ASSERT_GT(several.format.code_blocks, 1);
+    EXPECT_EQ(several.decode(decoder, 0).iterations, 0) << mcs;
+    EXPECT_GT(several.decode(decoder, 0, {.needs_parity = true}).iterations, 0) << mcs;
+    EXPECT_TRUE(several.delivers(decoder)) << mcs;
+  }
+  // Even at the highest rate, where part of the last core parity column is not sent.
+  Harq alone(27, 7, random);
+  alone.send(0, 40);
+  ASSERT_EQ(alone.format.code_blocks, 1);
+  EXPECT_EQ(alone.decode(decoder, 0).iterations, 1);
+}
+
+TEST_P(Decoding, AWrongBitInACodeBlockThatLooksCleanIsMended) {
+  Random random(8);
+  Decoder decoder;
+  Harq harq(10, 100, random);
+  harq.send(0, 40);
+  SoftBits soft = harq.transmissions[0].soft_bits(0);
+  const int symbols = harq.format.symbols_of(0);
+  std::vector<std::int8_t> planes(harq.format.qm * symbols + 64);
+  for (int at = 0; at < harq.format.qm * symbols; ++at)
+    planes[at] = soft.planes[at / symbols * soft.stride + at % symbols] < 0 ? -30 : 30;
+  planes[100] *= -1;
+  soft.planes = planes.data();
+  soft.stride = symbols;
+  const DecodeResult result = decoder.decode(harq.format, 0, {&soft, 1}, {}, harq.decoded);
+  EXPECT_TRUE(result.passed);
+  EXPECT_GT(result.iterations, 0);
+  EXPECT_TRUE(
+      std::equal(harq.sent.begin(), harq.sent.begin() + harq.format.segment_bytes(), harq.decoded.begin()));
+}
+
 TEST_P(Decoding, GivesUpOnHopelessBlocksAndFewOthers) {
   Random random(9);
   Decoder decoder;
