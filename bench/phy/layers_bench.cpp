@@ -93,7 +93,7 @@ void downlink(benchmark::State& state, const nr::PuschPdu& shape) {
   nr::Mapper mapper(nr::kMaxLayers);
   nr::AlignedVector<nr::Iq> samples(nr::kMaxPorts * nr::kMaxElements + nr::kPadding);
   for ([[maybe_unused]] auto slot : state) {
-    const nr::PointGrid points = mapper.map(pdu, sent.format, scrambler.encode(pdu, sent.format, sent.block));
+    const nr::PointGrid points = mapper.map(pdu, scrambler.encode(pdu, sent.format, sent.block));
     nr::precode(pdu, precoding, points, samples.data());
   }
   state.counters["bytes"] = pdu.tb_size;

@@ -28,7 +28,7 @@ nr::PointGrid PdschMapper::map(const nr::PdschPdu& pdu, Bytes bits) {
     copy_bytes(bits.subspan(plane * bytes, bytes),
                reinterpret_cast<std::uint8_t*>(planes.words + plane * planes.stride));
   }
-  return mapper_.map(pdu, format, planes);
+  return mapper_.map(pdu, planes);
 }
 
 std::span<const nr::Iq> PdschMapper::precode(const nr::PdschPdu& pdu, nr::Precoding precoding, Bytes bits) {

@@ -44,7 +44,7 @@ Signal Transmitter::send(const nr::PuschPdu& pdu, Bytes block) {
   const nr::BitPlanes bits = pdu.uci.coded_bits() == 0 ? scrambler_.encode(pdu, format, block)
                                                        : encode_around_uci(pdu, format, block);
   format.symbols = pdu.elements() * pdu.nr_of_layers;
-  const nr::PointGrid points = mapper_.map(nr::as_pdsch(pdu), format, bits);
+  const nr::PointGrid points = mapper_.map(nr::as_pdsch(pdu), bits);
   if (!pdu.transform_precoding) return {points};
   transform(pdu, points);
   return {points, transformed_.data()};

@@ -66,6 +66,9 @@ HWY_FLATTEN void encode_padded(const Code& code, int rv, Bytes message, int qm, 
   int position = buffer.start(rv);
   for (int j = 0; j < qm; ++j) {
     auto* plane = reinterpret_cast<std::uint8_t*>(out.words + j * out.stride);
+    // The next code block's lines. Stores that miss would hold up its columns.
+    for (int line = 1; line <= 3; ++line)
+      __builtin_prefetch(plane + (first_symbol + symbols) / 8 + 64 * line, 1);
     position = buffer.walk(position, symbols, [&](int from, int done, int count) HWY_ATTR {
       copy_bits(word.data(), from, plane, first_symbol + done, count);
     });

@@ -47,9 +47,9 @@ HWY_INLINE void store_bytes(hn::Vec<D> words, D /*d*/, std::uint8_t* to) {
 /// A vector of bits from any bit on. Where the two loads overlap they agree.
 template <class D>
 HWY_INLINE hn::Vec<D> load_bits(D d, const std::uint8_t* bits, unsigned bit) {
-  const int offset = static_cast<int>(bit % 8);
-  return hn::Or(hn::ShiftRightSame(load_bytes(d, bits + bit / 8), offset),
-                hn::ShiftLeftSame(load_bytes(d, bits + bit / 8 + 1), 8 - offset));
+  const auto offset = hn::Set(d, bit % 8);
+  return load_bytes(d, bits + bit / 8) >> offset | load_bytes(d, bits + bit / 8 + 1)
+                                                       << (hn::Set(d, 8) - offset);
 }
 
 /// Columns of up to 64 bits, a word each. Every such lifting size fits in eight bytes at the bit offsets

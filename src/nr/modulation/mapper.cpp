@@ -18,40 +18,86 @@ const std::uint8_t* as_bytes(const std::uint64_t* words) {
   return reinterpret_cast<const std::uint8_t*>(words);
 }
 
-/// Turns the Gray code of TS 38.211 5.1 into the bits of a Point's fields, in place.
+using Points = hn::ScalableTag<Point>;
+using Words = hn::Repartition<std::uint64_t, Points>;
+inline constexpr int kPointLanes = hn::MaxLanes(Points());
+
+/// A vector of each plane from bit `first` on, as the bits of a Point: that undoes the Gray code of
+/// TS 38.211 5.1.
 template <int Qm>
-void decode_gray(BitPlanes coded, int symbols) {
-  const hn::ScalableTag<std::uint64_t> d;
-  for (std::size_t word = 0; word * 64 < static_cast<std::size_t>(symbols); word += hn::Lanes(d)) {
-    for (int axis = 0; axis < 2; ++axis) {
-      auto bits = hn::Zero(d);
-      for (int plane = axis; plane < Qm; plane += 2) {
-        const std::size_t at = plane * coded.stride + word;
-        bits ^= hn::LoadU(d, coded.words + at);
-        if (plane >= 4) bits = hn::Not(bits);
-        hn::StoreU(bits, d, coded.words + at);
-      }
-    }
+HWY_INLINE void load_fields(BitPlanes planes, unsigned first, hn::Vec<Words> (&bits)[8]) {
+  const int skew = static_cast<int>(first % 8);
+  const auto load = [&](int plane, int later) HWY_ATTR {
+    return hn::BitCast(
+        Words(), hn::LoadU(Points(), as_bytes(planes.words + plane * planes.stride) + first / 8 + later));
+  };
+  for (auto& bit : bits) bit = hn::Zero(Words());
+  HWY_UNROLL(8)
+  for (int plane = 0; plane < Qm; ++plane) {
+    const int bit = (plane % 2 == 0 ? Qm : Qm / 2) - 1 - plane / 2;
+    bits[bit] = load(plane, 0);
+    if (skew != 0)
+      bits[bit] = hn::ShiftRightSame(bits[bit], skew) | hn::ShiftLeftSame(load(plane, 1), 8 - skew);
+    if (plane >= 2) bits[bit] ^= bits[(bit + 1) % 8];
+    if (plane >= 4) bits[bit] = hn::Not(bits[bit]);
   }
 }
 
-/// `first` is a multiple of 8.
-template <int Qm>
-void gather_points(BitPlanes planes, std::size_t first, std::size_t count, Point* out) {
-  const hn::ScalableTag<Point> d;
-  for (std::size_t at = 0; at < count; at += hn::Lanes(d)) {
-    hn::Vec<decltype(d)> axes[] = {hn::Zero(d), hn::Zero(d)};
-#pragma GCC unroll 8
-    for (int plane = 0; plane < Qm; ++plane) {
-      const int bit = (plane % 2 == 0 ? Qm : Qm / 2) - 1 - plane / 2;
-      const auto set = hn::LoadMaskBits(d, as_bytes(planes.words + plane * planes.stride) + (first + at) / 8);
-      const auto value = hn::Set(d, 1 << bit);
-      auto& points = axes[plane % 2];
-      // With mask registers, a masked sum is one step.
-      points = HWY_TARGET <= HWY_AVX3 ? hn::IfThenElse(set, points + value, points)
-                                      : points | hn::IfThenElseZero(set, value);
-    }
-    hn::StoreU(axes[0] | axes[1], d, out + at);
+/// One of the three steps that exchange each byte's bit n in vector k with its bit k in vector n.
+template <int Distance>
+HWY_INLINE void exchange_bits(hn::Vec<Words> (&bits)[8]) {
+  const auto lower = hn::Set(Words(), ~std::uint64_t{0} / ((1 << Distance) + 1));
+  HWY_UNROLL(8)
+  for (int low = 0; low < 8 - Distance; ++low) {
+    if ((low & Distance) != 0) continue;
+    const auto differ = (hn::ShiftRight<Distance>(bits[low]) ^ bits[low + Distance]) & lower;
+    bits[low + Distance] ^= differ;
+    bits[low] ^= hn::ShiftLeft<Distance>(differ);
+  }
+}
+
+/// Vector k has every `Ways`-th point from the k-th on. Merges them until there is a row for each layer, and
+/// stores whole vectors that cover the first `count` of each.
+template <int Layers, int Ways>
+HWY_INLINE void merge_points(const hn::Vec<Words> (&ways)[Ways], int count, Point* out, std::size_t stride) {
+  if constexpr (Ways == Layers) {
+    for (int layer = 0; layer < Layers; ++layer)
+      hn::StoreU(hn::BitCast(Points(), ways[layer]), Points(), out + layer * stride);
+  } else {
+    // Bytes interleave only within blocks, so each block gets a word from each half of the vector.
+    HWY_ALIGN static constexpr auto kHalves = [] {
+      std::array<std::uint64_t, kPointLanes / 8> order{};
+      for (std::size_t at = 0; at < order.size(); ++at) order[at] = at / 2 + at % 2 * order.size() / 2;
+      return order;
+    }();
+    const auto spread = [&](int way) HWY_ATTR {
+      return hn::BitCast(Points(),
+                         hn::TableLookupLanes(ways[way], hn::SetTableIndices(Words(), kHalves.data())));
+    };
+    constexpr int kFewer = Ways / 2;
+    hn::Vec<Words> merged[kFewer];
+    for (int way = 0; way < kFewer; ++way)
+      merged[way] = hn::BitCast(Words(), hn::InterleaveLower(Points(), spread(way), spread(way + kFewer)));
+    merge_points<Layers>(merged, count, out, stride);
+    constexpr int kDone = kFewer / Layers * kPointLanes;
+    if (count <= kDone) return;
+    for (int way = 0; way < kFewer; ++way)
+      merged[way] = hn::BitCast(Words(), hn::InterleaveUpper(Points(), spread(way), spread(way + kFewer)));
+    merge_points<Layers>(merged, count - kDone, out + kDone, stride);
+  }
+}
+
+/// Deals `count` points to the row of each of 1, 2 or 4 layers, from symbol `first` on.
+template <int Qm, int Layers>
+HWY_NOINLINE HWY_FLATTEN void gather_points(BitPlanes planes, int first, int count, Point* out,
+                                            std::size_t stride) {
+  for (int at = 0; at < count; at += 8 / Layers * kPointLanes) {
+    hn::Vec<Words> bits[8];
+    load_fields<Qm>(planes, first + at * Layers, bits);
+    exchange_bits<1>(bits);
+    exchange_bits<2>(bits);
+    exchange_bits<4>(bits);
+    merge_points<Layers>(bits, count - at, out + at, stride);
   }
 }
 
@@ -82,36 +128,12 @@ HWY_FLATTEN void place_pilots(const PdschPdu& pdu, int symbol, std::size_t layer
   });
 }
 
-/// Deals `elements` points to each layer's row.
-template <int Layers>
-void deal_to(const Point* points, int elements, Point* out, std::size_t stride) {
-  const hn::ScalableTag<Point> d;
-  const auto split = [d](auto& first, auto& second) HWY_ATTR {
-    const auto even = hn::ConcatEven(d, second, first);
-    second = hn::ConcatOdd(d, second, first);
-    first = even;
-  };
-  for (int at = 0; at < elements; at += hn::Lanes(d)) {
-    hn::Vec<decltype(d)> each[Layers];
-    for (int index = 0; index < Layers; ++index)
-      each[index] = hn::LoadU(d, points + Layers * at + index * hn::Lanes(d));
-    if constexpr (Layers % 2 == 0) split(each[0], each[1]);
-    if constexpr (Layers == 3) hn::LoadInterleaved3(d, points + 3 * at, each[0], each[1], each[2]);
-    if constexpr (Layers == 4) {
-      split(each[2], each[3]);
-      split(each[0], each[2]);
-      split(each[1], each[3]);
-    }
-    for (int layer = 0; layer < Layers; ++layer) {
-      __builtin_prefetch(out + layer * stride + at + 256, 1);
-      hn::StoreU(each[layer], d, out + layer * stride + at);
-    }
+void deal_to_three(const Point* points, int elements, Point* out, std::size_t stride) {
+  for (int at = 0; at < elements; at += kPointLanes) {
+    hn::Vec<Points> each[3];
+    hn::LoadInterleaved3(Points(), points + 3 * at, each[0], each[1], each[2]);
+    for (int layer = 0; layer < 3; ++layer) hn::StoreU(each[layer], Points(), out + layer * stride + at);
   }
-}
-
-void deal(const Point* points, int layers, int elements, Point* out, std::size_t stride) {
-  static constexpr std::array kByLayers = {deal_to<1>, deal_to<2>, deal_to<3>, deal_to<4>};
-  kByLayers[layers - 1](points, elements, out, stride);
 }
 
 /// Calls `visit(subcarriers)` with those that have data, for each allocated PRB of a symbol.
@@ -151,9 +173,8 @@ void spread(const PdschPdu& pdu, int symbol, const Point* points, std::size_t st
 /// Goes through the symbols in order, so that each overwrites what the last one's final vector spilled.
 /// `layer_stride` leaves room for the last one's.
 template <int Qm>
-void fill_grid_of(const PdschPdu& pdu, int coded_symbols, BitPlanes bits, Point* in_transit, Point* grid,
+void fill_grid_of(const PdschPdu& pdu, BitPlanes bits, Point* in_transit, Point* grid,
                   std::size_t layer_stride) {
-  decode_gray<Qm>(bits, coded_symbols);
   const int layers = pdu.nr_of_layers;
   const int row = pdu.subcarriers();
   const SymbolMask with_data = pdu.data_symbols();
@@ -163,19 +184,22 @@ void fill_grid_of(const PdschPdu& pdu, int coded_symbols, BitPlanes bits, Point*
   constexpr std::size_t kDealtStride = kMaxSubcarriers + kPadding;
   int mapped = 0;
   const auto deal_next = [&](int elements, Point* out, std::size_t stride) HWY_ATTR {
-    gather_points<Qm>(bits, mapped - mapped % 8, mapped % 8 + elements * layers, in_transit);
-    deal(in_transit + mapped % 8, layers, elements, out, stride);
+    if (layers == 3) {
+      gather_points<Qm, 1>(bits, mapped, 3 * elements, in_transit, 0);
+      deal_to_three(in_transit, elements, out, stride);
+    } else {
+      static constexpr std::array kByLayers = {gather_points<Qm, 1>, gather_points<Qm, 2>,
+                                               gather_points<Qm, 4>};
+      kByLayers[layers / 2](bits, mapped, elements, out, stride);
+    }
     mapped += elements * layers;
   };
   for (int symbol = 0; symbol < kGridSymbols; ++symbol) {
     Point* out = grid + symbol * row;
-    if (has_bit(whole, symbol) && layers == 1 && mapped % 8 == 0) {
-      const int run = std::countr_one(whole >> symbol);
-      gather_points<Qm>(bits, mapped, run * row, out);
-      mapped += run * row;
+    if (has_bit(whole, symbol)) {
+      const int run = layers == 3 ? 1 : std::countr_one(whole >> symbol);
+      deal_next(run * row, out, layer_stride);
       symbol += run - 1;
-    } else if (has_bit(whole, symbol)) {
-      deal_next(row, out, layer_stride);
     } else {
       if (has_bit(pdu.dmrs_symb_pos, symbol)) {
         place_pilots(pdu, symbol, layer_stride, out);
@@ -192,10 +216,10 @@ void fill_grid_of(const PdschPdu& pdu, int coded_symbols, BitPlanes bits, Point*
   }
 }
 
-void fill_grid(const PdschPdu& pdu, int coded_symbols, BitPlanes bits, Point* in_transit, Point* grid,
+void fill_grid(const PdschPdu& pdu, BitPlanes bits, Point* in_transit, Point* grid,
                std::size_t layer_stride) {
   static constexpr std::array kByQm = {fill_grid_of<2>, fill_grid_of<4>, fill_grid_of<6>, fill_grid_of<8>};
-  kByQm[pdu.qam_mod_order / 2 - 1](pdu, coded_symbols, bits, in_transit, grid, layer_stride);
+  kByQm[pdu.qam_mod_order / 2 - 1](pdu, bits, in_transit, grid, layer_stride);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
@@ -212,10 +236,10 @@ Mapper::Mapper(int layers)
   prepare_gold_tables();
 }
 
-PointGrid Mapper::map(const PdschPdu& pdu, const TransportFormat& format, BitPlanes bits) {
+PointGrid Mapper::map(const PdschPdu& pdu, BitPlanes bits) {
   const PointGrid grid{points_.data(), static_cast<std::size_t>(grid_elements(pdu.rb_bitmap.count()))};
   HWY_DYNAMIC_DISPATCH(fill_grid)
-  (pdu, format.symbols, bits, in_transit_.data(), points_.data(), grid.elements + kPadding);
+  (pdu, bits, in_transit_.data(), points_.data(), grid.elements + kPadding);
   return grid;
 }
 

@@ -23,13 +23,13 @@ class Mapper {
   /// For up to so many layers.
   explicit Mapper(int layers = 1);
 
-  /// Maps `bits`, as Scrambler::encode makes them, around the reserved elements, and adds the pilots. It
-  /// overwrites `bits`. The result lasts until the next call.
-  PointGrid map(const PdschPdu& pdu, const TransportFormat& format, BitPlanes bits);
+  /// Maps `bits`, as Scrambler::encode makes them, around the reserved elements, and adds the pilots.
+  /// The result lasts until the next call.
+  PointGrid map(const PdschPdu& pdu, BitPlanes bits);
 
  private:
   AlignedVector<Point> points_;
-  /// A symbol's data before they are dealt to the layers, and after.
+  /// A symbol's data before they are dealt to three layers, and before they are spread among other elements.
   AlignedVector<Point> in_transit_;
 };
 

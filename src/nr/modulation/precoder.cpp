@@ -56,34 +56,74 @@ void clear_reserved(const PdschPdu& pdu, Element* grid) {
   }
 }
 
-/// Precodes symbols of one kind: with pilots, or with data alone. It has up to `Ports`.
+/// Leaves the other lanes as they are.
+HWY_INLINE void store_where(hn::Mask<Pairs> lanes, PairVector samples, Iq* out) {
+  hn::StoreU(hn::BitCast(Parts(), hn::IfThenElse(lanes, samples, load_pairs(out))), Parts(), &out->i);
+}
+
+HWY_INLINE PairVector load_points(const Point* points) {
+  return hn::PromoteTo(Pairs(), hn::LoadU(hn::Rebind<Point, Pairs>(), points));
+}
+
+/// All layers' pilots are the first one's but for a sign, so on each subcarrier a port sends one of four
+/// values.
+void precode_pilots(const PdschPdu& pdu, const Precoding& precoding, int port, const Point* first_layer,
+                    Iq* out) {
+  // By CDM group, at even pilots and then at odd ones.
+  alignas(16) float sums[2][4] = {};
+  for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
+    Complex weight = precoding.weights[port][layer] * (precoding.dmrs_amplitude * unit_level(2));
+    for (int at = pdu.dmrs_ports[layer] / 2; at < 4; at += 2) {
+      sums[0][at] += weight.real() - weight.imag();
+      sums[1][at] += weight.real() + weight.imag();
+      if ((pdu.dmrs_ports[layer] ^ pdu.dmrs_ports[0]) % 2 != 0) weight = -weight;
+    }
+  }
+  // That is for 1 + j, and the others are quarter turns of it.
+  const FloatVector re = hn::LoadDup128(Floats(), sums[0]);
+  const FloatVector im = hn::LoadDup128(Floats(), sums[1]);
+  const PairVector values[] = {
+      hn::BitCast(Pairs(), narrow(re, im)), hn::BitCast(Pairs(), narrow(im, hn::Neg(re))),
+      hn::BitCast(Pairs(), narrow(hn::Neg(im), re)), hn::BitCast(Pairs(), narrow(hn::Neg(re), hn::Neg(im)))};
+  const PairVector one = hn::Set(Pairs(), 1);
+  const auto without_data = hn::OddEven(hn::Set(Pairs(), pdu.has_data_beside_pilots() ? 0 : 1), one) == one;
+  const int row = pdu.subcarriers();
+  for (SymbolMask symbols = pdu.dmrs_symb_pos; symbols != 0; symbols &= symbols - 1) {
+    const int end = (std::countr_zero(symbols) + 1) * row;
+    for (int at = end - row; at < end; at += kFloatLanes) {
+      PairVector point = load_points(first_layer + at);
+      point = pdu.dmrs_ports[0] < 2 ? hn::DupEven(point) : hn::DupOdd(point);
+      const auto q = hn::TestBit(point, one);
+      const PairVector samples =
+          hn::IfThenElse(hn::TestBit(point, one + one), hn::IfThenElse(q, values[3], values[2]),
+                         hn::IfThenElse(q, values[1], values[0]));
+      store_where(
+          end - at < kFloatLanes ? hn::And(without_data, hn::FirstN(Pairs(), end - at)) : without_data,
+          samples, out + at);
+    }
+  }
+}
+
+/// For up to `Ports`.
 template <int Layers, int Ports>
-class SymbolPrecoder {
+class DataPrecoder {
  public:
-  HWY_INLINE SymbolPrecoder(const PdschPdu& pdu, const Precoding& precoding, int symbol)
-      : ports_(precoding.ports) {
-    const SubcarrierMask data = pdu.data_subcarriers(symbol);
-    const auto width = [&](int odd) { return has_bit(data, odd) ? pdu.qam_mod_order / 2 : 1; };
-    const PairVector bits = hn::OddEven(hn::Set(Pairs(), width(1)), hn::Set(Pairs(), width(0)));
-    q_lift_ = hn::Set(Pairs(), 32) - bits;
-    i_lift_ = q_lift_ - bits;
-    field_ = hn::Set(Pairs(), -1) << q_lift_;
-    half_ = hn::Set(Pairs(), 1 << 30) >> (bits - hn::Set(Pairs(), 1));
-    for (int layer = 0; layer < Layers; ++layer) {
-      const std::array<int, 2> sent = field_bits(pdu, layer, symbol);
-      const auto unit = [&](int odd) HWY_ATTR {
-        const float amplitude = has_bit(data, odd) ? precoding.data_amplitude : precoding.dmrs_amplitude;
-        return all(sent[odd] == 0 ? 0 : amplitude * unit_level(2 * sent[odd]) * (1 << sent[odd]) * 0x1p-31F);
-      };
-      const FloatVector scale = hn::OddEven(unit(1), unit(0));
-      for (int port = 0; port < Ports; ++port) {
-        const ComplexVector weight = all(port < ports_ ? precoding.weights[port][layer] : 0) * scale;
-        weights_[port][layer] = {weight.re, weight.im - weight.re, weight.im + weight.re};
+  HWY_INLINE DataPrecoder(int qm, const Precoding& precoding)
+      : ports_(precoding.ports),
+        bits_(hn::Set(Pairs(), qm / 2)),
+        lift_(hn::Set(Pairs(), 32) - bits_),
+        half_(hn::Set(Pairs(), 1 << (31 - qm / 2))) {
+    const float unit = precoding.data_amplitude * unit_level(qm) * (1 << qm / 2) * 0x1p-31F;
+    for (int port = 0; port < Ports; ++port) {
+      for (int layer = 0; layer < Layers; ++layer) {
+        const Complex weight = port < ports_ ? precoding.weights[port][layer] * unit : 0;
+        weights_[port][layer] = {all(weight.real()), all(weight.imag() - weight.real()),
+                                 all(weight.imag() + weight.real())};
       }
     }
   }
 
-  /// `count` elements from `first` on. Writes nothing past them, where the next port's grid may start.
+  /// `count` elements from `first` on. Leaves what follows them, where the next port's grid may start.
   HWY_INLINE void precode(const PointGrid& points, std::size_t first, std::size_t count, Iq* out) const {
     const std::size_t end = first + count;
     hn::Vec<Parts> samples[Ports];
@@ -99,8 +139,8 @@ class SymbolPrecoder {
     HWY_UNROLL(4)
     for (int port = 0; port < Ports; ++port) {
       if (port >= ports_) break;
-      hn::BlendedStore(hn::BitCast(Pairs(), samples[port]), hn::FirstN(Pairs(), end - first), Pairs(),
-                       reinterpret_cast<std::int32_t*>(&out[port * points.elements + first]));
+      store_where(hn::FirstN(Pairs(), end - first), hn::BitCast(Pairs(), samples[port]),
+                  &out[port * points.elements + first]);
     }
   }
 
@@ -111,18 +151,26 @@ class SymbolPrecoder {
     FloatVector i;
     FloatVector q;
   };
-
   using Levels = std::array<Factors, Layers>;
+
+  /// Of the lowest field. At the top of a word, with a 1 below it, it is its level times a power of 2.
+  HWY_INLINE FloatVector level_of(PairVector fields) const {
+    const auto lifted = [this](PairVector own)
+                            HWY_ATTR { return hn::ConvertTo(Floats(), own << lift_ | half_); };
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    return {_mm512_maskz_permutexvar_ps(0xFFFF, fields.raw, lifted(hn::Iota(Pairs(), 0)).raw)};
+#else
+    return lifted(fields);
+#endif
+  }
 
   HWY_INLINE Levels levels_at(const PointGrid& points, std::size_t at) const {
     Levels levels;
     HWY_UNROLL(4)
     for (int layer = 0; layer < Layers; ++layer) {
-      const PairVector fields =
-          hn::PromoteTo(Pairs(), hn::LoadU(hn::Rebind<Point, Pairs>(), points.layer(layer).data() + at));
-      // A field at the top of a word, with a 1 below it, is its level times a power of 2.
-      const FloatVector i = hn::ConvertTo(Floats(), hn::OrAnd(half_, fields << i_lift_, field_));
-      const FloatVector q = hn::ConvertTo(Floats(), half_ | fields << q_lift_);
+      const PairVector fields = load_points(points.layer(layer).data() + at);
+      const FloatVector i = level_of(fields >> bits_);
+      const FloatVector q = level_of(fields);
       levels[layer] = {i + q, i, q};
     }
     return levels;
@@ -146,33 +194,35 @@ class SymbolPrecoder {
   }
 
   int ports_;
-  PairVector i_lift_;
-  PairVector q_lift_;
-  PairVector field_;
+  PairVector bits_;
+  PairVector lift_;
   PairVector half_;
-  Factors weights_[kMaxPorts][Layers];
+  Factors weights_[Ports][Layers];
 };
 
-template <int Layers, int Ports>
-HWY_FLATTEN void precode_layers(const PdschPdu& pdu, const Precoding& precoding, PointGrid points, Iq* out) {
-  const int row = pdu.subcarriers();
-  const SymbolMask changes = (pdu.symbols() ^ pdu.symbols() >> 1) |
-                             (pdu.dmrs_symb_pos ^ pdu.dmrs_symb_pos >> 1) | 1U << (kGridSymbols - 1);
-  for (int symbol = 0; symbol < kGridSymbols;) {
-    const int alike = std::countr_zero(changes >> symbol) + 1;
-    if (has_bit(pdu.symbols(), symbol)) {
-      SymbolPrecoder<Layers, Ports>(pdu, precoding, symbol).precode(points, symbol * row, alike * row, out);
-    } else {
-      for (int port = 0; port < precoding.ports; ++port)
-        std::memset(out + port * points.elements + symbol * row, 0, alike * row * sizeof(Iq));
-    }
-    symbol += alike;
+/// Calls `visit(first, count)` with the elements of each run of neighbouring symbols.
+template <class Visit>
+HWY_INLINE void for_each_run(SymbolMask symbols, std::size_t row, Visit visit) {
+  while (symbols != 0) {
+    const int first = std::countr_zero(symbols);
+    const int count = std::countr_one(symbols >> first);
+    visit(first * row, count * row);
+    symbols &= ~0U << (first + count);
   }
 }
 
+/// Leaves garbage where there are pilots.
+template <int Layers, int Ports>
+HWY_FLATTEN void precode_data(const PdschPdu& pdu, const Precoding& precoding, PointGrid points, Iq* out) {
+  const DataPrecoder<Layers, Ports> precoder(pdu.qam_mod_order, precoding);
+  for_each_run(pdu.data_symbols(), pdu.subcarriers(), [&](std::size_t first, std::size_t count) HWY_ATTR {
+    precoder.precode(points, first, count, out);
+  });
+}
+
 template <int Ports>
-constexpr std::array kPrecoders = {precode_layers<1, Ports>, precode_layers<2, Ports>,
-                                   precode_layers<3, Ports>, precode_layers<4, Ports>};
+constexpr std::array kPrecoders = {precode_data<1, Ports>, precode_data<2, Ports>, precode_data<3, Ports>,
+                                   precode_data<4, Ports>};
 
 }  // namespace
 
@@ -189,7 +239,13 @@ void write_levels(const PdschPdu& pdu, const PointGrid& points, Level* out) {
 void write_ports(const PdschPdu& pdu, const Precoding& precoding, const PointGrid& points, Iq* out) {
   static constexpr std::array kByPorts = {kPrecoders<1>, kPrecoders<2>, kPrecoders<4>, kPrecoders<4>};
   kByPorts[precoding.ports - 1][pdu.nr_of_layers - 1](pdu, precoding, points, out);
-  for (int port = 0; port < precoding.ports; ++port) clear_reserved(pdu, out + port * points.elements);
+  for (int port = 0; port < precoding.ports; ++port, out += points.elements) {
+    precode_pilots(pdu, precoding, port, points.points, out);
+    for_each_run(
+        pdu.symbols() ^ ((1U << kGridSymbols) - 1), pdu.subcarriers(),
+        [out](std::size_t first, std::size_t count) { std::memset(out + first, 0, count * sizeof(Iq)); });
+    clear_reserved(pdu, out);
+  }
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE

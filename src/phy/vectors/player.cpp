@@ -62,7 +62,7 @@ std::vector<VectorPlayer::Block> VectorPlayer::receive(const PuschVector& transm
 VectorPlayer::Sent VectorPlayer::transmit(const PdschVector& vector) {
   const nr::PdschPdu& pdu = vector.pdu;
   const nr::TransportFormat format = nr::make_format(pdu);
-  const nr::PointGrid points = mapper_.map(pdu, format, scrambler_.encode(pdu, format, vector.payload));
+  const nr::PointGrid points = mapper_.map(pdu, scrambler_.encode(pdu, format, vector.payload));
   Sent sent;
   sent.levels.resize(pdu.nr_of_layers * points.elements + nr::kPadding);
   nr::points_to_levels(pdu, points, sent.levels.data());

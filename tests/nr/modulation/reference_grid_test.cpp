@@ -53,8 +53,7 @@ TEST_P(ReferenceGrids, TheTransmitterMakesEverySample) {
   Mapper mapper;
   for (const ReferenceGrid& grid : reference_grids()) {
     const auto points =
-        mapper.map(as_pdsch(grid.pdu), grid.format, scrambler.encode(grid.pdu, grid.format, grid.block))
-            .layer(0);
+        mapper.map(as_pdsch(grid.pdu), scrambler.encode(grid.pdu, grid.format, grid.block)).layer(0);
     std::vector<Complex> values(points.size(), 9);
     points_to_values(points, grid.format.qm, values.data(), grid.pdu.subcarriers());
     std::vector<Iq> samples;

@@ -12,7 +12,7 @@ class Transmitter : public EveryTarget {
  protected:
   std::vector<Level> levels_of(const PdschPdu& pdu, Bytes block) {
     const TransportFormat format = make_format(pdu);
-    points = mapper_.map(pdu, format, scrambler_.encode(pdu, format, block));
+    points = mapper_.map(pdu, scrambler_.encode(pdu, format, block));
     std::vector<Level> levels(pdu.nr_of_layers * points.elements + kPadding);
     points_to_levels(pdu, points, levels.data());
     return levels;
