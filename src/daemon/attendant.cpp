@@ -50,13 +50,15 @@ Attendant::Attendant(const Process& process)
       timebase_(process.book.epoch, process.book.time_scale),
       started_(timebase_.now()),
       counters_at_start_(counters()),
+      health_(watch(process.deployment, process.memory, process.nodes), process.book.time_scale),
       monitor_(
           process.deployment.settings, watch(process.deployment, process.memory, process.nodes),
           {{},
            process.options.metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
            process.sockets.front().address().host,
            true,
-           &process.news}),
+           &process.news,
+           &health_}),
       archivist_(process.memory, process.nodes, process.options.folder, history_limits()) {
   tell_of_start();
   remember(process.deployment.settings.server_hosts);
@@ -152,14 +154,17 @@ void Attendant::tell_of_start() {
 }
 
 void Attendant::look_for_names() {
-  const std::map<NodeId, live::Address> found = names_.look();
-  if (found.empty()) return;
-  for (const auto& [node, address] : found) {
+  if (!names_.has_names()) return;
+  const std::size_t unresolved = resolved_.unresolved.size();
+  for (const auto& [node, address] : names_.look(process_.senders.heard())) {
     process_.routes.join(node, address);
     resolved_.unresolved.erase(node);
     resolved_.nodes[node] = address;
     monitor_.log(spdlog::level::info, fmt::format("has found {} at {}", node.name(), address.text()));
   }
+  // A move stops nobody else. A server that has moved to another's host has another fingerprint, and is
+  // ignored.
+  if (resolved_.unresolved.size() == unresolved) return;
   protocol::Settings placed = process_.deployment.settings;
   try {
     place_on_hosts(placed, resolved_, process_.deployment.settings.server_hosts);
@@ -198,6 +203,10 @@ void Attendant::look_after(bool stopped) {
   for (const ops::Notice& notice : network_->look(now >= 0 && stop_asked_ == kNever))
     monitor_.log(notice.level, notice.text);
   if (process_.network.card != nullptr && process_.network.card->is_lost()) has_lost_card_ = true;
+  Nanos last_act = kNever;
+  for (const NodeId node : process_.nodes)
+    last_act = std::min(last_act, process_.memory.ring(node).last_act());
+  health_.look(last_act);
   look_for_names();
   learn_dealing();
   if (process_.memory.counters(process_.nodes.front()).get(node::Counter::spool_unread) != 0 &&

@@ -46,7 +46,10 @@ class Attendant {
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
   explicit Attendant(const Process& process);
   /// From any thread.
-  void note_stop_asked() { stop_asked_ = timebase_.now(); }
+  void note_stop_asked() {
+    stop_asked_ = timebase_.now();
+    health_.note_stop_asked();
+  }
   /// From any thread. Only a new process can use the one that takes its place.
   bool has_lost_card() const { return has_lost_card_; }
   /// From any thread. A name that resolved late, or a peer, has shown that other servers share a host than it
@@ -80,11 +83,12 @@ class Attendant {
   live::AddressBook resolved_ = process_.book;  ///< with the names that have been found since the start
   std::map<std::string, std::int64_t> counters_at_start_;
   std::map<NodeId, live::Address> joined_;
+  ops::Health health_;
   ops::Monitor monitor_;
   membership::FollowerThread follower_ = follow_map();
   Archivist archivist_;
   std::optional<ops::NetworkWatch> network_;
-  live::NameWatch names_{process_.book};
+  live::NameWatch names_{process_.book, process_.nodes.front()};
   std::uint32_t fingerprint_tried_ = 0;
   bool told_of_disk_ = false;
   bool told_of_spool_ = false;

@@ -97,6 +97,7 @@ void read_nodes(const YAML::Node& map, AddressBook& book) {
       continue;
     }
     book.nodes[*id] = address;
+    if (!Address::parse(text)) book.names[*id] = text;
     const auto [other, alone] = listeners.emplace(address, *id);
     if (!alone && (id->kind() != NodeKind::kSite || other->second.kind() != NodeKind::kSite)) {
       reject(entry.second, other->second.name() + " has this address too, and only sites can share one");

@@ -15,6 +15,8 @@ struct AddressBook {
   double time_scale = 1;
   /// Servers, sites and upper nodes. Sites with one address share a process.
   std::map<NodeId, Address> nodes;
+  /// The `host:port` of those of them that are listed by name, and so may come back at another address.
+  std::map<NodeId, std::string> names;
   /// Nodes whose hosts have no address now, such as a retired one, with their `host:port`.
   std::map<NodeId, std::string> unresolved;
   /// Servers and sites that the pool has room for, and that will bring their addresses when they join.

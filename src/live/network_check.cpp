@@ -14,14 +14,11 @@ std::vector<NodeId> peers_of(const AddressBook& book, NodeId self) {
   std::set<Address> seen;
   if (book.nodes.contains(self)) seen.insert(book.nodes.at(self));
   std::vector<NodeId> peers;
-  const auto talks = [&](NodeId node) {
-    return node.kind() != self.kind() || node.kind() == NodeKind::kServer;
-  };
   for (const auto& [node, address] : book.nodes) {
-    if (talks(node) && seen.insert(address).second) peers.push_back(node);
+    if (talk(self, node) && seen.insert(address).second) peers.push_back(node);
   }
   for (const NodeId node : book.may_join()) {
-    if (talks(node) && !book.nodes.contains(node)) peers.push_back(node);
+    if (talk(self, node) && !book.nodes.contains(node)) peers.push_back(node);
   }
   std::ranges::sort(peers);
   return peers;

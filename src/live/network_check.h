@@ -5,6 +5,11 @@
 /// What can be known of a network before anything is sent. All throw InputError.
 namespace ranpool::live {
 
+/// Whether two nodes exchange datagrams.
+constexpr bool talk(NodeId one, NodeId other) {
+  return one.kind() != other.kind() || one.kind() == NodeKind::kServer;
+}
+
 /// The first node of each other process that `self` exchanges datagrams with, or may come to. Sorted.
 std::vector<NodeId> peers_of(const AddressBook& book, NodeId self);
 

@@ -46,10 +46,12 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
   const auto& ports = self.kind() == NodeKind::kSite ? book.switch_uplink : book.switch_downlink;
   if (!ports.empty() && direct(self) != kNowhere)
     switch_ = destination_of(ports[direct(self) % ports.size()], NodeKind::kSwitch);
-  for (const NodeId spare : joining) {
-    reserved_[spare] = static_cast<Destination>(addresses_.size());
+  const auto reserve = [&](NodeId node) {
+    reserved_[node] = static_cast<Destination>(addresses_.size());
     addresses_.resize(addresses_.size() + 2);
-  }
+  };
+  for (const NodeId spare : joining) reserve(spare);
+  for (const auto& [node, name] : book.names) reserve(node);
 }
 
 Routes::Entry Routes::entry_for(Address address, NodeKind kind) const {

@@ -20,7 +20,8 @@ class Routes {
   /// than any of the routes takes.
   Routes(const AddressBook& book, NodeId self, std::size_t mtu = UINT16_MAX, int dscp = 0);
 
-  /// Gives one of the book's spares or unresolved nodes an address. From any threads, while others send.
+  /// Gives an address to a spare, or to a node that the book lists by name. From any threads, while others
+  /// send.
   void join(NodeId spare, Address address);
 
   /// The switch, which copies to both receivers, or else each receiver. Either may be kNowhere.
@@ -58,7 +59,8 @@ class Routes {
 
   std::vector<Entry> addresses_;
   std::array<std::vector<std::atomic<Destination>>, 4> by_kind_;
-  /// The first of two entries for each node that may join, so that none is written while it is in use.
+  /// The first of two entries for each node that may join or move, so that none is written while it is in
+  /// use.
   std::map<NodeId, Destination> reserved_;
   bool bundles_to_servers_;
   Destination switch_ = kNowhere;

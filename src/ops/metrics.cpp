@@ -108,6 +108,10 @@ prometheus::MetricFamily latency(const std::vector<Watched>& nodes) {
   return family;
 }
 
+PageServer::Reply ok_unless(const std::string& causes) {
+  return {causes.empty() ? "ok\n" : causes, causes.empty()};
+}
+
 void write_file(const std::filesystem::path& file, std::string_view text) {
   if (!(std::ofstream(file) << text << std::flush)) throw std::runtime_error("cannot write " + file.string());
 }
@@ -166,15 +170,20 @@ class MetricsServer::Collector {
   mutable std::atomic<std::uint64_t> scrapes_ = 0;
 };
 
-MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes)
-    : address_(address), collector_(std::make_unique<Collector>(std::move(nodes))) {}
+MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes, const Health* health)
+    : address_(address), health_(health), collector_(std::make_unique<Collector>(std::move(nodes))) {}
 
 void MetricsServer::listen() {
+  const auto scrape = [this] {
+    return PageServer::Reply{prometheus::TextSerializer().Serialize(collector_->collect())};
+  };
+  std::vector<PageServer::Page> pages = {{"/metrics", "text/plain; version=0.0.4; charset=utf-8", scrape}};
+  if (health_ != nullptr) {
+    pages.push_back({"/healthz", "text/plain", [this] { return ok_unless(health_->why_unhealthy()); }});
+    pages.push_back({"/readyz", "text/plain", [this] { return ok_unless(health_->why_unready()); }});
+  }
   try {
-    server_ = std::make_unique<PageServer>(
-        address_, PageServer::Page{"/metrics", "text/plain; version=0.0.4; charset=utf-8", [this] {
-                                     return prometheus::TextSerializer().Serialize(collector_->collect());
-                                   }});
+    server_ = std::make_unique<PageServer>(address_, std::move(pages));
   } catch (const std::exception&) {
     throw std::runtime_error("cannot serve metrics on " + address_.text() + ": is that TCP port taken?");
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "ops/health.h"
 #include "ops/page_server.h"
 #include "ops/watched.h"
 
@@ -16,8 +17,8 @@ inline constexpr const char* kAlertsFile = "alerts.yml";
 /// of the thread that calls `listen`.
 class MetricsServer {
  public:
-  /// Port 0 takes a free one.
-  MetricsServer(live::Address address, std::vector<Watched> nodes);
+  /// Port 0 takes a free one. With `health`, which outlives it, it also serves /healthz and /readyz.
+  MetricsServer(live::Address address, std::vector<Watched> nodes, const Health* health);
   ~MetricsServer();
 
   /// Throws std::runtime_error if it cannot, and may then be called again.
@@ -33,6 +34,7 @@ class MetricsServer {
   class Collector;
 
   live::Address address_;
+  const Health* health_;
   std::unique_ptr<Collector> collector_;
   std::unique_ptr<PageServer> server_;
 };

@@ -42,8 +42,8 @@ Monitor::Monitor(const protocol::Settings& settings, const std::vector<Watched>&
 std::unique_ptr<MetricsServer> Monitor::serve(const std::vector<Watched>& nodes,
                                               const Options& options) const {
   if (!options.metrics_port) return nullptr;
-  auto server =
-      std::make_unique<MetricsServer>(live::Address{options.metrics_host, *options.metrics_port}, nodes);
+  auto server = std::make_unique<MetricsServer>(live::Address{options.metrics_host, *options.metrics_port},
+                                                nodes, options.health);
   try {
     // On a thread of its own, whose low priority the server's thread inherits.
     std::async(std::launch::async, [&] {

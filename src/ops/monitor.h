@@ -22,6 +22,8 @@ class Monitor {
     bool waits_for_metrics_port = false;
     /// What the nodes have to say themselves. It outlives the monitor.
     live::News* news = nullptr;
+    /// Served beside the metrics. It outlives the monitor.
+    const Health* health = nullptr;
   };
 
   /// `settings` and the counters outlive it. Its threads may use the CPUs that the calling thread may.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -47,8 +48,8 @@ void close_on_exec(int descriptor) { live::checked(fcntl(descriptor, F_SETFD, FD
 
 class PageServer::Listener {
  public:
-  Listener(live::Address address, Page page)
-      : page_(std::move(page)), acceptor_(io_, {asio::ip::address_v4(address.host), address.port}) {
+  Listener(live::Address address, std::vector<Page> pages)
+      : pages_(std::move(pages)), acceptor_(io_, {asio::ip::address_v4(address.host), address.port}) {
     close_on_exec(acceptor_.native_handle());
     port_ = acceptor_.local_endpoint().port();
     accept();
@@ -85,13 +86,16 @@ class PageServer::Listener {
   void answer(const std::shared_ptr<Client>& client) const {
     const auto target = client->request.target();
     http::response<http::string_body>& response = client->response;
-    if (target.substr(0, target.find('?')) != page_.path) {
+    const auto page = std::ranges::find(pages_, std::string(target.substr(0, target.find('?'))), &Page::path);
+    if (page == pages_.end()) {
       response.result(http::status::not_found);
     } else if (client->request.method() != http::verb::get) {
       response.result(http::status::method_not_allowed);
     } else {
-      response.set(http::field::content_type, page_.content_type);
-      response.body() = page_.write();
+      response.set(http::field::content_type, page->content_type);
+      Reply reply = page->write();
+      if (!reply.is_ok) response.result(http::status::service_unavailable);
+      response.body() = std::move(reply.text);
     }
     response.keep_alive(false);
     response.prepare_payload();
@@ -99,7 +103,7 @@ class PageServer::Listener {
                       [client](error_code /*error*/, std::size_t /*bytes*/) { client->close(); });
   }
 
-  Page page_;
+  std::vector<Page> pages_;
   asio::io_context io_{1};
   tcp::acceptor acceptor_;
   asio::steady_timer pause_{io_};
@@ -108,8 +112,8 @@ class PageServer::Listener {
   std::jthread thread_;
 };
 
-PageServer::PageServer(live::Address address, Page page)
-    : listener_(std::make_unique<Listener>(address, std::move(page))) {}
+PageServer::PageServer(live::Address address, std::vector<Page> pages)
+    : listener_(std::make_unique<Listener>(address, std::move(pages))) {}
 
 PageServer::~PageServer() = default;
 

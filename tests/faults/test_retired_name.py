@@ -3,8 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, run
-from harness.tools import write
+from harness import FaultTest, Node, Pool
 
 LOCALHOST = "127.0.0.1 localhost\n"
 
@@ -12,14 +11,8 @@ LOCALHOST = "127.0.0.1 localhost\n"
 class RetiredName(FaultTest):
     def give_name(self, pool: Pool, old: Node) -> Path:
         """Returns the file that has it."""
-        # In the test's own mount namespace.
-        hosts = write("hosts", f"{LOCALHOST}{old.host.address} old-host\n")
-        run("mount", "--bind", hosts, "/etc/hosts")
-        if Path("/etc/nsswitch.conf").exists():
-            run("mount", "--bind", write("nsswitch.conf", "hosts: files\n"), "/etc/nsswitch.conf")
-        for book in (folder / "network.yaml" for folder in pool.folders()):
-            book.write_text(book.read_text().replace(old.address, f"old-host:{old.port}"))
-        return hosts
+        pool.list_by_name(old, "old-host")
+        return pool.network.resolve({"old-host": old.host})
 
     def retire(self, pool: Pool, old: Node, hosts: Path) -> None:
         pool.start()

@@ -1,9 +1,10 @@
 """Hosts on one bridge, and cuts between them."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 from .host import Host
-from .system import run
+from .system import ROOT, run
 
 # The test's own address, where etcd listens.
 OPERATOR = "10.9.0.250"
@@ -52,6 +53,19 @@ class Network:
         """What is sent to its address now goes to this one of the hosts that have it."""
         self._macs[host.address] = host.mac
         self.announce()
+
+    def resolve(self, names: Mapping[str, Host]) -> Path:
+        """Only these names resolve from now on, in the test's own mount namespace. Returns their file."""
+        hosts, services = ROOT / "hosts", ROOT / "nsswitch.conf"
+        is_mounted = hosts.exists()
+        lines = ["127.0.0.1 localhost", *(f"{host.address} {name}" for name, host in names.items())]
+        hosts.write_text("\n".join([*lines, ""]))
+        if not is_mounted:
+            services.write_text("hosts: files\n")
+            run("mount", "--bind", hosts, "/etc/hosts")
+            if Path("/etc/nsswitch.conf").exists():
+                run("mount", "--bind", services, "/etc/nsswitch.conf")
+        return hosts
 
     def announce(self, hosts: Iterable[Host] | None = None) -> None:
         ip(*(f"neigh replace {to} lladdr {mac} dev br0" for to, mac in self._macs.items()))

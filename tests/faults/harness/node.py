@@ -204,18 +204,23 @@ class Node:
         """Of all its lives."""
         return self.log_file.read_text(errors="replace")
 
-    def metrics(self) -> dict[str, float]:
-        """By name without `ranpool_`, summed over labels. Raises OSError while it does not answer."""
+    def get(self, path: str) -> tuple[int, str]:
+        """A page's status and text. Raises OSError while it does not answer."""
         connection = http.client.HTTPConnection(self.host.address, self.port, timeout=10)
         try:
             with self.host.inside():
                 connection.connect()
-            connection.request("GET", "/metrics")
-            text = connection.getresponse().read().decode()
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
         except http.client.HTTPException as error:
             raise ConnectionError(f"{self}: {error!r}") from error
         finally:
             connection.close()
+
+    def metrics(self) -> dict[str, float]:
+        """By name without `ranpool_`, summed over labels. Raises OSError while it does not answer."""
+        _, text = self.get("/metrics")
         sums: dict[str, float] = defaultdict(float)
         for name, value in re.findall(r"^ranpool_(\w+)(?:\{.*\})? (\S+)$", text, re.MULTILINE):
             sums[name] += float(value)

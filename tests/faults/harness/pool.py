@@ -182,14 +182,18 @@ class Pool:
         for node in nodes:
             node.send(signal.SIGCONT)
 
-    def replace(self, old: Node, *, shares_storage: bool = False) -> Node:
+    def replace(self, old: Node, *, shares_storage: bool = False, moves: bool = False) -> Node:
         """A node, not yet started, on a new host that takes the old one's address. Unplug that first.
 
+        If it `moves`, the host has a new address instead.
         An application's replacement has a copy of its synced ledgers, or `shares_storage` with it.
         The judge hears both of two sites.
         """
         label = f"{old.name}-{len(self.nodes)}"
-        new = Node(old.name, self.network.add_host(label, old.host.address), old.port, old.is_program, label)
+        host = self.network.add_host(label, "" if moves else old.host.address)
+        if moves:
+            self.network.announce()
+        new = Node(old.name, host, old.port, old.is_program, label)
         new.knobs = dict(old.knobs)
         self.install(new.host)
         if shares_storage:
@@ -205,6 +209,11 @@ class Pool:
         return new
 
     # The network.
+
+    def list_by_name(self, node: Node, name: str) -> None:
+        """In every folder. `network.resolve` gives the name an address."""
+        for book in (folder / "network.yaml" for folder in self.folders()):
+            book.write_text(book.read_text().replace(node.address, f"{name}:{node.port}"))
 
     def unplug(self, *nodes: Node) -> None:
         """From all others, and from etcd."""

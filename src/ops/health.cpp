@@ -1,0 +1,63 @@
+#include "ops/health.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace ranpool::ops {
+namespace {
+
+using node::Counter;
+
+// In air seconds. Every node that runs acts far more often.
+constexpr double kLongestRest = 0.1;
+
+constexpr std::array kHindrances = {
+    std::pair{Counter::link_down, "its network card has no link"},
+    std::pair{Counter::hears_nobody, "it hears no other node"},
+    std::pair{Counter::clock_unset, "it waits for a peer to tell it the time"},
+    std::pair{Counter::awaits_turn, "it waits for its ledgers or the map's store"},
+    std::pair{Counter::joining, "it waits for its upper node to note its run"},
+    std::pair{Counter::draining, "it is draining"},
+    std::pair{Counter::out_of_service, "it is out of service"},
+};
+
+std::string line(const Watched& node, std::string_view cause) {
+  return fmt::format("{}: {}\n", node.id.name(), cause);
+}
+
+}  // namespace
+
+Health::Health(std::vector<Watched> nodes, double time_scale)
+    : nodes_(std::move(nodes)),
+      patience_(std::max(kPatience, static_cast<int>(kLongestRest * time_scale))),
+      received_before_(nodes_.front().counters->get(Counter::datagrams_in)),
+      sent_before_(nodes_.front().counters->get(Counter::datagrams_out)) {}
+
+void Health::look(Nanos last_act) {
+  const bool is_still = std::exchange(last_act_, last_act) == last_act && last_act != kLongAgo;
+  still_looks_ = is_still ? still_looks_ + 1 : 0;
+}
+
+std::string Health::why_unhealthy() const {
+  const int looks = still_looks_;
+  return looks < patience_ ? "" : line(nodes_.front(), fmt::format("it has been stuck for {} s", looks));
+}
+
+std::string Health::why_unready() const {
+  const Watched& first = nodes_.front();
+  if (is_stopping_) return line(first, "it is stopping");
+  std::string causes = why_unhealthy();
+  if (first.counters->get(Counter::datagrams_in) == received_before_ ||
+      first.counters->get(Counter::datagrams_out) == sent_before_)
+    causes += line(first, "it has not talked with another node yet");
+  for (const Watched& node : nodes_) {
+    for (const auto& [gauge, cause] : kHindrances) {
+      if (node.counters->get(gauge) != 0) causes += line(node, cause);
+    }
+  }
+  return causes;
+}
+
+}  // namespace ranpool::ops

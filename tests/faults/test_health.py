@@ -1,0 +1,44 @@
+"""/readyz says whether a node takes part in the pool, and /healthz blames it for no fault of others."""
+
+from harness import FaultTest, Node, Pool
+
+OK = 200, "ok\n"
+
+
+class Health(FaultTest):
+    def expect_unready(self, pool: Pool, node: Node, cause: str) -> None:
+        def says_so() -> bool:
+            status, text = node.get("/readyz")
+            return status == 503 and f"{node.name}: {cause}" in text
+
+        pool.expect(f"{node} says that {cause}", says_so)
+        self.assertEqual(node.get("/healthz"), OK)
+
+    def expect_all_ready(self, pool: Pool) -> None:
+        pool.expect("all are ready", lambda: all(node.get("/readyz") == OK for node in pool.nodes))
+
+    def test_nodes_are_ready_only_once_they_can_serve(self) -> None:
+        pool = self.use(Pool(etcd=True))
+        pool.start(pool.servers[0])
+        self.expect_unready(pool, pool.servers[0], "it has not talked with another node yet")
+        heal = pool.cut_from_etcd(pool.upper)
+        pool.start()
+        self.expect_unready(pool, pool.upper, "it waits for its ledgers or the map's store")
+        self.expect_unready(pool, pool.site, "it waits for its upper node")
+        heal()
+        self.expect_all_ready(pool)
+        pool.expect_service()
+        pool.judge()
+
+    def test_server_is_not_ready_while_it_is_drained_or_unplugged(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        server = pool.servers[0]
+        pool.drain(server)
+        self.expect_unready(pool, server, "it is out of service")
+        pool.add(server)
+        self.expect_all_ready(pool)
+        pool.unplug(server)
+        self.expect_unready(pool, server, "it hears no other node")
+        pool.plug(server)
+        self.expect_all_ready(pool)
+        pool.judge()
