@@ -191,8 +191,8 @@ class Mapper {
 class Listener {
  public:
   virtual ~Listener() = default;
-  /// A cell's come in the order of their slots, but for a PDU that was handed in after a later slot had been
-  /// answered. A failure may come before the PDU's samples have been handed in, or its slot has begun.
+  /// A cell's come in the order of their slots, but for those of kLate, and those for no valid cell or slot.
+  /// A failure may come before the PDU's samples have been handed in, or its slot has begun.
   virtual void on_pusch(PuschResult result) = 0;
   /// In the same order. One that the pool has not encoded is answered by the start of its slot.
   virtual void on_pdsch(PdschResult result) = 0;
@@ -203,7 +203,8 @@ class Listener {
 struct Options {
   std::string folder;  ///< the pool's, with pool.yaml and network.yaml
   int site = 0;        ///< the DU is this site and the upper node of the same number
-  /// As --poll, --keys and --state of `ranpool site`.
+  /// As --poll, --keys and --state of `ranpool site`. With `poll`, the site's thread takes the first CPU of
+  /// the caller's.
   bool poll = false;
   std::string keys;
   std::string state;

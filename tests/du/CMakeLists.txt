@@ -1,1 +1,1 @@
-ranpool_test(du ranpool::du_client ranpool::stage)
+ranpool_test(du ONE_THREAD ranpool::du_client ranpool::stage)

@@ -188,6 +188,26 @@ TEST(Samples, OfTwoLayersAndFourAntennasPassUnderTddWhereTheFirstSymbolsLeaveEar
   }
 }
 
+TEST(Samples, OfAWholeCellOf100MhzWithFourLayersPass) {
+  config::Deployment deployment = pool_for_a_du();
+  protocol::Settings& settings = deployment.settings;
+  settings.prbs = 273;
+  settings.phy.antennas = settings.ul_layers = 4;
+  settings.cores_per_server = 16;
+  settings.held_bytes = 64 << 20;
+  StagedDu du(deployment);
+  PuschPdu pdu = du.grant();
+  pdu.rb_size = 273;
+  pdu.nr_of_layers = 4;
+  pdu.qam_mod_order = 8;
+  pdu.ldpc_base_graph = 1;
+  pdu.tb_size = 143'436;
+  pdu.tb_size_lbrm_bytes = 159'749;
+  const PuschResult& result = du.answer(du.send(pdu, {35, 200}));
+  EXPECT_EQ(result.status, Status::kOk) << result.reason;
+  EXPECT_NEAR(result.timing_offset_ns, 200, 20);
+}
+
 TEST(Overload, Msg3IsRefusedLastAndTheBudgetIsShort) {
   config::Deployment deployment = pool_for_a_du();
   deployment.settings.site_gbps = 0.15;
