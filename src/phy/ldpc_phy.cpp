@@ -53,7 +53,7 @@ class LdpcPhy final : public Phy {
           Prepared{nr::make_format(pusch.pdu), static_cast<std::uint32_t>(ldpc_scratch_bytes(pusch))};
       const nr::Equaliser& equaliser = receiver_.estimate(pusch.pdu, CompressedGrid(reception), own + 1);
       snr = equaliser.snr;
-      decoding.delay_ns = equaliser.delay_ns();
+      decoding.delay_ns = equaliser.delay_ns;
       cost += estimation_cost(pusch, equaliser.is_flat);
       memory += own->bytes;
     }

@@ -15,6 +15,8 @@ namespace {
 /// The largest soft bit for a symbol at level 1. A cleaner signal is treated as if it had this much noise,
 /// which keeps every coefficient within 16 bits and costs nothing, since such a block passes anyway.
 constexpr float kMaxUnitSoftBit = 36;
+/// Between pilots that are 30 kHz apart.
+constexpr float kNanosPerRadian = 5305.165F;
 
 /// The noise on an element, if the two symbols disagree by no more than the empty subcarriers explain. Then
 /// their difference measures it too. A jammer or a spur makes it uneven, which shows in its squares.
@@ -92,6 +94,7 @@ const Equaliser& Estimator::estimate(const PuschPdu& pdu, const PilotSamples& pi
       may_be_flat ? noise_if_still(pattern, first, quantisation) : std::nullopt;
   equaliser->is_flat = noise && looks_flat(pattern, first, *noise);
   if (equaliser->is_flat) {
+    equaliser->delay_ns = 0;
     make_flat(pdu.qam_mod_order, first.sum / static_cast<float>(first.count), *noise, *equaliser);
   } else {
     equaliser->gain_shift = 0;
@@ -99,6 +102,7 @@ const Equaliser& Estimator::estimate(const PuschPdu& pdu, const PilotSamples& pi
     track.planes = planes_.data();
     equaliser->snr = tracker_.follow(pattern, std::span(readings_).first(pilots.antennas * pattern.groups()),
                                      quantisation, strip, track);
+    equaliser->delay_ns = -track.ramp * kNanosPerRadian / static_cast<float>(1 << pdu.subcarrier_spacing);
     equaliser->filter.rows = rows;
     make_matched_filter(track, pdu.nr_of_layers, equaliser->filter);
   }

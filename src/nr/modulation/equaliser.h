@@ -37,14 +37,9 @@ struct alignas(64) Equaliser {
   Flat flat;
   /// Of one layer on a data element, with the antennas combined.
   float snr;
-  MatchedFilter filter;
-
   /// How late the signal was, or 0 if noise could explain that.
-  float delay_ns() const {
-    constexpr float kNanosPerRadianAt15Khz = 5305.165F;  // 1 / (2 pi 30 kHz)
-    return is_flat ? 0
-                   : -track.ramp * kNanosPerRadianAt15Khz / static_cast<float>(1 << pdu.subcarrier_spacing);
-  }
+  float delay_ns;
+  MatchedFilter filter;
 
   static constexpr std::size_t bytes(int prbs, int antennas, int layers = 1, int uci_elements = 0) {
     return sizeof(Equaliser) + sizeof(MatchedFilter::Row) * MatchedFilter::most_rows(prbs, antennas, layers) +
