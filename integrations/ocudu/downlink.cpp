@@ -1,0 +1,104 @@
+#include "downlink.h"
+
+#include <array>
+
+#include <ocudu/ocuduvec/conversion.h>
+#include <ocudu/phy/support/resource_grid_writer.h>
+
+namespace ranpool::connector {
+namespace {
+
+/// Writes all but the zeros, where another thread may be writing a signal that the PDSCH goes round.
+void put_around(ocudu::resource_grid_writer& grid, unsigned port, int symbol, int first_subcarrier,
+                ocudu::span<ocudu::cbf16_t> row) {
+  ocudu::bounded_bitset<ocudu::MAX_NOF_SUBCARRIERS> used(row.size());
+  std::size_t count = 0;
+  for (std::size_t k = 0; k < row.size(); ++k) {
+    if (row[k] == ocudu::cbf16_t()) continue;
+    used.set(k);
+    row[count++] = row[k];
+  }
+  grid.put(port, symbol, first_subcarrier, used, row.first(count));
+}
+
+}  // namespace
+
+Downlink::Downlink(du::Client& client, int cell, const SlotClock& clock, ocudu::task_executor& mappers)
+    : client_(client), cell_(cell), clock_(clock), mappers_(mappers) {}
+
+void Downlink::send(ocudu::resource_grid_writer& grid, ocudu::pdsch_processor_notifier& notifier,
+                    ocudu::span<const std::uint8_t> block, const Pdsch& pdsch) {
+  du::PdschPdu pdu = translate(pdsch, block.size());
+  pdu.cell = cell_;
+  pdu.slot = clock_.pool_slot(pdsch.slot);
+  const int first_prb = pdsch.freq_alloc.get_crb_mask(pdsch.bwp_start_rb, pdsch.bwp_size_rb).find_lowest();
+
+  std::unique_lock lock(mutex_);
+  if (is_stopped_) {
+    lock.unlock();
+    notifier.on_finish_processing();
+    return;
+  }
+  pdu.handle = next_handle_++;
+  open_.emplace(
+      pdu.handle,
+      Transmission{grid, notifier, pdsch.precoding_and_beamforming.get_prg(0).beams, first_prb, {}});
+  lock.unlock();
+  client_.pdsch(pdu, block.data());
+}
+
+void Downlink::answer(du::PdschResult result) {
+  const du::PdschPdu& pdu = result.pdu;
+  tally_.count(pdu, result.status, result.reason);
+  tally_.log().info("ranpool: PDSCH pool_slot={} rnti={:#x} prbs={} layers={} tbs={} status={}", pdu.slot,
+                    pdu.rnti, pdu.rb_bitmap.count(), pdu.nr_of_layers, pdu.tb_size,
+                    du::name_of(result.status));
+
+  std::unique_lock lock(mutex_);
+  Transmission& transmission = open_.at(pdu.handle);
+  lock.unlock();
+  transmission.result = std::move(result);
+  if (!mappers_.defer([this, &transmission] { finish(transmission); })) finish(transmission);
+}
+
+void Downlink::stop() {
+  std::unique_lock lock(mutex_);
+  is_stopped_ = true;
+  finished_.wait(lock, [this] { return open_.empty(); });
+}
+
+void Downlink::map(const Transmission& transmission) const {
+  thread_local du::Mapper mapper;
+  const std::vector<du::Iq>& samples = mapper.map(client_.cells()[cell_], transmission.result);
+  const du::PdschPdu& pdu = transmission.result.pdu;
+  const std::size_t width = pdu.rb_bitmap.count() * du::kSubcarriersPerPrb;
+  const int first_subcarrier = transmission.first_prb * du::kSubcarriersPerPrb;
+  unsigned shared_symbols = 0;
+  for (const du::ReservedPattern& pattern : pdu.reserved) shared_symbols |= pattern.symbols;
+
+  std::array<ocudu::cbf16_t, du::kMaxPrbs * du::kSubcarriersPerPrb> room;
+  const ocudu::span<ocudu::cbf16_t> row(room.data(), width);
+  for (int port = 0; port < pdu.ports; ++port) {
+    const auto grid_port = static_cast<unsigned>(transmission.grid_ports[port]);
+    for (int symbol = pdu.start_symbol_index; symbol < pdu.start_symbol_index + pdu.nr_of_symbols; ++symbol) {
+      const du::Iq& first = samples[(port * du::kSymbolsPerSlot + symbol) * width];
+      ocudu::ocuduvec::convert(row, ocudu::span<const std::int16_t>(&first.i, 2 * width), du::Mapper::kUnit);
+      if ((shared_symbols >> symbol & 1) != 0) {
+        put_around(transmission.grid, grid_port, symbol, first_subcarrier, row);
+      } else {
+        transmission.grid.put(grid_port, symbol, first_subcarrier, 1, row);
+      }
+    }
+  }
+}
+
+void Downlink::finish(const Transmission& transmission) {
+  if (transmission.result.status == du::Status::kOk) map(transmission);
+  transmission.notifier.on_finish_processing();
+  const std::uint64_t handle = transmission.result.pdu.handle;
+  const std::lock_guard lock(mutex_);
+  open_.erase(handle);
+  if (open_.empty()) finished_.notify_all();
+}
+
+}  // namespace ranpool::connector

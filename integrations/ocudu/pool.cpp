@@ -1,0 +1,87 @@
+#include "pool.h"
+
+#include <charconv>
+#include <cstdlib>
+#include <stdexcept>
+
+namespace ranpool::connector {
+namespace {
+
+std::string text_of(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+std::optional<int> number_of(const char* name, int least, int most) {
+  const std::string text = text_of(name);
+  if (text.empty()) return std::nullopt;
+  int number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || *end != '\0' || number < least || number > most) {
+    throw std::runtime_error(
+        fmt::format("{} is '{}', and must be a number from {} to {}", name, text, least, most));
+  }
+  return number;
+}
+
+std::string shape_of(int prbs, int scs_khz, int antennas) {
+  return fmt::format("{} PRBs at {} kHz and {} receive antennas", prbs, scs_khz, antennas);
+}
+
+}  // namespace
+
+std::optional<Settings> Settings::from_environment() {
+  Settings settings;
+  settings.client.folder = text_of("RANPOOL_FOLDER");
+  if (settings.client.folder.empty()) return std::nullopt;
+  settings.client.site = number_of("RANPOOL_SITE", 0, 9999).value_or(0);
+  settings.client.poll = number_of("RANPOOL_POLL", 0, 1) == 1;
+  settings.client.keys = text_of("RANPOOL_KEYS");
+  settings.client.state = text_of("RANPOOL_STATE");
+  settings.client.ledger = text_of("RANPOOL_LEDGER");
+  settings.hold_slots = number_of("RANPOOL_HOLD_SLOTS", 1, 18);
+  return settings;
+}
+
+Pool::Pool(const Settings& settings, const ocudu::upper_phy_factory_configuration& config,
+           const ocudu::upper_phy_execution_configuration& executors)
+    : client_(settings.client, *this) {
+  std::vector<std::unique_ptr<UciReceiver>> receivers(executors.pusch_executor.max_concurrency);
+  for (auto& receiver : receivers) receiver = std::make_unique<UciReceiver>(config);
+  uci_receivers_.emplace(receivers);
+  for (std::size_t cell = 0; cell < client_.cells().size(); ++cell) {
+    cells_.emplace_back(client_, cell, settings.hold_slots, *uci_receivers_,
+                        *executors.pdsch_executor.executor);
+  }
+}
+
+Channels& Pool::channels_of(const ocudu::upper_phy_configuration& cell) {
+  if (cell.sector >= cells_.size()) {
+    throw std::runtime_error(fmt::format("the gNB has more cells than the site's {}", cells_.size()));
+  }
+  const du::Cell& carrier = client_.cells()[cell.sector];
+  const auto numerology =
+      std::find(cell.active_scs.begin(), cell.active_scs.end(), true) - cell.active_scs.begin();
+  const std::string in_gnb = shape_of(cell.ul_bw_rb, 15 << numerology, cell.nof_rx_ports);
+  const std::string in_pool = shape_of(carrier.prbs, carrier.scs_khz, carrier.antennas);
+  if (in_gnb != in_pool) {
+    throw std::runtime_error(
+        fmt::format("cell {} has {}, but pool.yaml gives it {}", cell.sector, in_gnb, in_pool));
+  }
+  return cells_[cell.sector];
+}
+
+void Pool::on_pusch(du::PuschResult result) {
+  Uplink& uplink = cells_[result.pdu.cell].uplink;
+  uplink.answer(std::move(result));
+}
+
+void Pool::on_pdsch(du::PdschResult result) {
+  Downlink& downlink = cells_[result.pdu.cell].downlink;
+  downlink.answer(std::move(result));
+}
+
+// A gNB that stayed up would keep its cells on the air, and serve nobody.
+void Pool::on_failure(const std::string& reason) { ocudu::report_error("ranpool: {}", reason); }
+
+}  // namespace ranpool::connector

@@ -1,0 +1,124 @@
+#include "processors.h"
+
+#include <string>
+#include <utility>
+
+namespace ranpool::connector {
+namespace {
+
+using Validity = ocudu::error_type<std::string>;
+
+Validity refusal(const char* feature) {
+  return ocudu::make_unexpected(fmt::format("ranpool does not serve {}", feature));
+}
+
+class PuschProcessor final : public ocudu::pusch_processor {
+ public:
+  explicit PuschProcessor(Uplink& uplink) : uplink_(uplink) {}
+
+  void process(ocudu::pusch_processor_result_notifier& notifier, const ocudu::resource_grid_reader& grid,
+               const Allocation& allocation, ocudu::span<Uplink::Ue> ues) override {
+    for (Uplink::Ue& ue : ues) uplink_.receive(notifier, grid, allocation, ue);
+  }
+
+ private:
+  Uplink& uplink_;
+};
+
+class PuschValidator final : public ocudu::pusch_pdu_validator {
+ public:
+  explicit PuschValidator(std::unique_ptr<ocudu::pusch_pdu_validator> own) : own_(std::move(own)) {}
+
+  Validity is_valid(const Allocation& allocation, ocudu::span<const Uplink::Ue> ues) const override {
+    for (const Uplink::Ue& ue : ues) {
+      if (const char* feature = lacking_for(allocation, ue.grant)) return refusal(feature);
+    }
+    return own_->is_valid(allocation, ues);
+  }
+
+ private:
+  std::unique_ptr<ocudu::pusch_pdu_validator> own_;
+};
+
+class PuschFactory final : public ocudu::pusch_processor_factory {
+ public:
+  PuschFactory(std::shared_ptr<ocudu::pusch_processor_factory> own, std::shared_ptr<const Assembly> assembly)
+      : own_(std::move(own)), assembly_(std::move(assembly)) {}
+
+  std::unique_ptr<ocudu::pusch_processor> create() override {
+    return std::make_unique<PuschProcessor>(assembly_->cell->uplink);
+  }
+  // OCUDU's logging decorator holds one PDU, and ours have many in flight.
+  std::unique_ptr<ocudu::pusch_processor> create(ocudulog::basic_logger& /*logger*/) override {
+    return create();
+  }
+  std::unique_ptr<ocudu::pusch_pdu_validator> create_validator() override {
+    return std::make_unique<PuschValidator>(own_->create_validator());
+  }
+
+ private:
+  std::shared_ptr<ocudu::pusch_processor_factory> own_;
+  std::shared_ptr<const Assembly> assembly_;
+};
+
+class PdschProcessor final : public ocudu::pdsch_processor {
+ public:
+  explicit PdschProcessor(Downlink& downlink) : downlink_(downlink) {}
+
+  void process(ocudu::resource_grid_writer& grid, ocudu::pdsch_processor_notifier& notifier,
+               ocudu::static_vector<ocudu::shared_transport_block, MAX_NOF_TRANSPORT_BLOCKS> blocks,
+               const Pdsch& pdsch) override {
+    downlink_.send(grid, notifier, blocks.front().get_buffer(), pdsch);
+  }
+
+ private:
+  Downlink& downlink_;
+};
+
+class PdschValidator final : public ocudu::pdsch_pdu_validator {
+ public:
+  explicit PdschValidator(std::unique_ptr<ocudu::pdsch_pdu_validator> own) : own_(std::move(own)) {}
+
+  Validity is_valid(const Pdsch& pdsch, unsigned prbs) const override {
+    if (const char* feature = lacking_for(pdsch)) return refusal(feature);
+    return own_->is_valid(pdsch, prbs);
+  }
+
+ private:
+  std::unique_ptr<ocudu::pdsch_pdu_validator> own_;
+};
+
+class PdschFactory final : public ocudu::pdsch_processor_factory {
+ public:
+  PdschFactory(std::shared_ptr<ocudu::pdsch_processor_factory> own, std::shared_ptr<const Assembly> assembly)
+      : own_(std::move(own)), assembly_(std::move(assembly)) {}
+
+  std::unique_ptr<ocudu::pdsch_processor> create() override {
+    return std::make_unique<PdschProcessor>(assembly_->cell->downlink);
+  }
+  std::unique_ptr<ocudu::pdsch_processor> create(ocudulog::basic_logger& /*logger*/,
+                                                 bool /*broadcasts*/) override {
+    return create();
+  }
+  std::unique_ptr<ocudu::pdsch_pdu_validator> create_validator() override {
+    return std::make_unique<PdschValidator>(own_->create_validator());
+  }
+
+ private:
+  std::shared_ptr<ocudu::pdsch_processor_factory> own_;
+  std::shared_ptr<const Assembly> assembly_;
+};
+
+}  // namespace
+
+std::shared_ptr<ocudu::pusch_processor_factory> pooled(std::shared_ptr<ocudu::pusch_processor_factory> own,
+                                                       std::shared_ptr<const Assembly> assembly) {
+  return std::make_shared<PuschFactory>(std::move(own), std::move(assembly));
+}
+
+std::shared_ptr<ocudu::pdsch_processor_factory> pooled(std::shared_ptr<ocudu::pdsch_processor_factory> own,
+                                                       std::shared_ptr<const Assembly> assembly) {
+  return std::make_shared<PdschFactory>(std::move(own), std::move(assembly));
+}
+
+}  // namespace ranpool::connector

@@ -1,0 +1,29 @@
+#include "slot_clock.h"
+
+#include <algorithm>
+
+namespace ranpool::connector {
+
+SlotClock::SlotClock(const du::Client& client, int cell, std::optional<int> hold_slots)
+    : client_(client), cell_(client.cells()[cell]), hold_slots_(hold_slots) {}
+
+du::Slot SlotClock::next_like(ocudu::slot_point slot) const {
+  const du::Slot frame = slot.nof_slots_per_frame();
+  const du::Slot next = cell_.slot_at(client_.now()) + 1;
+  return next + ((slot.slot_index() - next) % frame + frame) % frame;
+}
+
+void SlotClock::announce(ocudu::slot_point slot) {
+  du::Slot chosen = next_like(slot);
+  if (last_.valid()) {
+    const du::Slot in_step = pool_slot(last_) + (slot - last_);
+    if (hold_slots_ && chosen > in_step) ++slips_;
+    // A real radio's slots are never announced early, so the earliest match so far is the true one.
+    chosen = hold_slots_ ? std::max(chosen, in_step) : std::min(chosen, in_step);
+  }
+  last_ = slot;
+  recent_[slot.system_slot() % recent_.size()] = chosen;
+  if (hold_slots_) client_.sleep_until(cell_.start_of(chosen - *hold_slots_));
+}
+
+}  // namespace ranpool::connector
