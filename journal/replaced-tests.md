@@ -244,3 +244,5 @@ A model that wrote none of these changes judged those from b7fc2061 to 4ef5cdb9,
 `ServerRuntimeTest.WhatOtherCoresReadIsVerifiedAndHandedInOnce` now takes 20 ms for each datagram, and not 200 us. Under a sanitizer its sender was the slower, so other cores seldom had a queue to read. Its assertions are unchanged. No second model has checked this.
 
 `drained_sites_reboot_during_an_upgrade` failed in 7 of 48 plays on a loaded host. It imitates 0.6.0 by replacing the ledger with cursors, but it left the servers' spools, which sometimes had freed blocks of a run that only the destroyed ledger knew. The pool then rightly said that its ledger was behind, and handed those blocks over as `recovered`. The first guess was that a server still held them, but with a wait for that, 5 of 64 still failed. The test now also removes the spools, once all is freed, and passed 64 of 64. Its assertions are unchanged.
+
+The tests of ledger files now stop the traffic before they stop the site. On a loaded host, a site with 512 users stopped with blocks still behind a hole. Those wait until it runs again, as documented, so the test never reached its promise. The assertions are unchanged.

@@ -15,8 +15,14 @@ def contents(folder: Path) -> list[bytes]:
 
 
 def come_to_rest(pool: Pool, folder: Path) -> list[bytes]:
+    def is_synced() -> bool:
+        return not any(server.metric("held_blocks") for server in pool.servers)
+
+    # A site waits only so long as it stops. Blocks behind one that has not passed by then stay held.
+    pool.site.turn(load=0)
+    pool.until("the last blocks are synced", is_synced)
     pool.stop(pool.site)
-    pool.until("all is synced", lambda: not any(server.metric("held_blocks") for server in pool.servers))
+    pool.until("all is synced", is_synced)
     pool.allow(0.1)
     pool.until("both files are alike", lambda: len(set(contents(folder))) == 1)
     return contents(folder)
