@@ -84,9 +84,11 @@ void uplink(benchmark::State& state, const Mix& mix) {
   config.stop_at_first_failure = StopAtFirstFailure;
   PhyLink link({.phy = config});
   link.start(phy::kMaxPrbs, phy::kMaxMcs);  // for its buffers
+  nr::AlignedVector<std::uint8_t> scratch(phy::kMaxTransmissions * phy::scratch_bytes(config, link.pusch()));
   phy::Phy& phy = link.phy();
   time_mix(state, mix, [&](const Recorded& block) {
     phy::Decoding decoding = link.decoding();
+    decoding.scratch = scratch.data();
     const int code_blocks = block.pusch.code_blocks();
     bool passed = false;
     for (const phy::Reception& reception : block.receptions) {
