@@ -59,8 +59,14 @@ NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
   for (const NodeId server : contacts()) {
     if (can_hold(server) && (!best || rank(server) < rank(best))) best = server;
   }
+  if (best || !preferred) return best;
   // A suspect is usually only slow, and repair would be too late for an ACK.
-  return !best && preferred && is_absent(preferred) && !is_down(preferred) ? preferred : best;
+  const auto is_suspect = [&](NodeId server) { return is_absent(server) && !is_down(server); };
+  if (is_suspect(preferred)) return preferred;
+  for (const NodeId server : contacts()) {
+    if (is_suspect(server) && context_.settings.apart(context_.self, server)) return server;
+  }
+  return {};
 }
 
 protocol::Outbox& Peers::to(NodeId server, Nanos by) {
