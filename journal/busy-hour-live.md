@@ -9,7 +9,7 @@ The new admission, the credits and the sample windows were built on simulated fi
 - 881661f1 carries two carriers a core on DPDK, narrowly, and 0.6.0 none. Three were not played. The two earlier commits carried none and one, on other machines and seeds, so the runs do not say how much of that step is the host's.
 - At four, the two earlier commits deliver 1.2 to 1.7 times the uplink of 0.6.0, and blank under 0.5% of the downlink against 7 to 9%.
 - On real UDP packets neither carries any, and those two commits broke promise 5 in all nine runs. Every such break here has over 1% of slots rig-late; without those, at least 99.94% were on time in every run. A likely cause is that [a radio no longer works ahead](bugs/W175-samples-before-they-exist.md). That was not measured alone.
-- Peak cells are refused for cores while the cores are 10 to 12% busy. The cause was not traced.
+- Peak cells are refused for cores while the cores are 10 to 12% busy. The cause was [traced later](idle-cores-and-late-surges.md).
 - The operator's sites had 2 to 3% refused before the wider margin and 12 to 21% after. Those were separate machines and seeds, so the margin's own cost is not known.
 - Promises 1 to 4 held in every run that gave a report.
 

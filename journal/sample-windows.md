@@ -75,7 +75,7 @@ The crash and the stretch were blamed first. A model then traced the six in the 
 | 51780043 | 49, 4 ms after the crash | ends at 1,000 us | The cores are a third booked. Four blocks of one server miss, for a cause that was not found |
 | 51780165 | 19, as the server crashes | plain | Blocks take up to 731 us on four cores, and two miss |
 
-The booked figures are from a host's last look at the slot, and include estimates of its partners' packets that may fall later. The likely cause in the first, second and fourth rows is that a host fills its window before its partners' packets are booked, which it cannot refuse. No mend of that was tried. All of these figures are from before 92bd742a, which books less of the cores.
+The booked figures are from a host's last look at the slot, and include estimates of its partners' packets that may fall later. The likely cause in the first, second and fourth rows is that a host fills its window before its partners' packets are booked, which it cannot refuse. That was [mended later](idle-cores-and-late-surges.md). All of these figures are from before 92bd742a, which books less of the cores.
 
 The bystander that was 7% blank beside a surge of the downlink lost nothing to the cores. Of all bystanders' 88,953 requests, the servers refused 14, all for the link. For ten slots in a row no request of that site reached their admission, which points to the endpoint's bound on what is handed in.
 

@@ -49,7 +49,7 @@ At true time a surge with a crash still breaks it in most plays on the default t
 
 The figures above are from before [the cores' test was rewritten](../one-demand-test.md). `cases.sim-admit-crash-as-downlink-surges` now holds on its 15 seeds, but [some drawn surges](../one-demand-test.md#a-wider-margin) still break the promise.
 
-**Test.** `cases.sim-admit-crash-in-tdd-surge-both-ways`, which is marked as open.
+**Test.** `cases.sim-admit-late-in-a-tdd-surge`, which is marked as open.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
 On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.
@@ -63,4 +63,4 @@ On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_b
 - A cost scale that follows two slots had fewer late slots when the hosts slowed, but took a slow decoder's spread for a slowdown.
 - An admission that did not land: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.
 
-Under `DDDSU`, 6 of 1,300 drawn surges were late through a crash: see [the samples' windows](../sample-windows.md#what-is-left).
+Under `DDDSU`, 5 of 500 fresh surges were late, and 2 still are after [nine more causes](../idle-cores-and-late-surges.md#why-surges-were-late) were mended.

@@ -19,10 +19,12 @@ constexpr double real(Nanos time) { return static_cast<double>(time); }
 struct Accounts {
   struct alignas(64) Page {
     SlotCounter uplink;
-    SlotCounter packets;  ///< the part of it that comes before any job
-    SlotCounter redo;     ///< the largest of its blocks'
-    SlotCounter theirs;   ///< the most of any Exchange
-    SlotCounter ours;     ///< the same
+    SlotCounter packets;   ///< the part of it that comes before any job
+    SlotCounter expected;  ///< the part of `uplink` that is for partners' grants
+    SlotCounter unsure;    ///< the part of that which they have been asked for, and may yet refuse
+    SlotCounter redo;      ///< the largest of its blocks', which is never 0
+    SlotCounter theirs;    ///< the most of any Exchange
+    SlotCounter ours;      ///< the same
     SlotCounter downlink;
     SlotCounter wanted;    ///< of the downlink, by sites with tokens
     SlotCounter surging;   ///< the same by those without

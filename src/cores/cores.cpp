@@ -47,14 +47,18 @@ void Cores::tick(Nanos now, Slot present, const Measurements& measured, Nanos la
   meter_.tick(now, measured, packets_.arrived(present), spared_[present].get(present), arrived);
   if (takeover_slots_ > 0 && --takeover_slots_ == 0) on_takeover(lost_, false);
 
-  const Nanos whole = part(std::max(host_.window - lag, host_.window / 2), kWindowUse);
-  const Ledger::Window window{std::min(kSlotTime, part(whole, kMostEarly)),
-                              whole - std::min(host_.silence, part(whole, kMostSilence)), whole};
+  lag = std::min(lag, host_.window / 2);
+  const Nanos whole = part(host_.window - lag, kWindowUse);
+  const Ledger::Window window{.early = std::min(kSlotTime, part(whole, kMostEarly)),
+                              .usual = whole - std::min(host_.silence, part(whole, kMostSilence)),
+                              .whole = whole,
+                              .lag = lag};
   // Packets count from the slot's first sample.
   const Nanos burst = kSlotTime + part(window.usual, kPacketsShare);
   packets_.advance(present, {meter_.shard_rate(), meter_.shard_rate()},
                    {0, burst, burst, part(kSlotTime, kPacketsQueue)}, meter_.behind());
   const auto lanes = static_cast<int>(lanes_.size());
+  unsold_ = part(window.early + window.usual, meter_.unsold_rate()) / lanes;
   for (int lane = 0; lane < lanes; ++lane) {
     // The sum starts from what is really left undone, so that errors of estimate do not add up.
     Nanos unfinished = meter_.behind() / lanes - jobs_[lane][present].ended.get(present);
@@ -86,6 +90,11 @@ void Cores::expect(Slot slot, const Cost& more, const Claim& claim) {
   spared_[slot].add(slot, spared(more));
 }
 
+void Cores::doubt(Slot slot, const Cost& more, int lane) {
+  lanes_[lane].doubt(slot, more.packets);
+  packets_.doubt(slot, more.packets - spared(more));
+}
+
 void Cores::on_received(Slot slot, Nanos work) {
   for (Ledger& lane : lanes_) lane.add_received(slot, work / std::ssize(lanes_));
   packets_.add_received(slot, work);
@@ -98,14 +107,18 @@ void Cores::look_at(Slot slot) {
 }
 
 // However many cores there are, its serial part runs on one.
+//
+// The partner has the samples, so it repeats only the jobs. That matters for one block, in a crash at the
+// very end of a full slot, and so it shares the time that is kept for errors of estimate.
 Ledger::Block Cores::work_of(const Cost& cost, const Claim& claim) const {
   const Nanos tail = cost.serial * (host_.cores - 1);
   return {.work = cost.all(),
           .packets = cost.packets,
-          .redo = (cost.largest > 0 ? cost.largest : cost.all()) + tail,
+          .redo = std::max<Nanos>((cost.largest > 0 ? cost.largest : cost.jobs) + tail - unsold_, 1),
           .tokens = claim.tokens,
           .partner = claim.partner,
-          .tail = tail};
+          .tail = tail,
+          .is_several = cost.largest > 0};
 }
 
 // The partner's shard has the same packets.
@@ -129,7 +142,8 @@ bool Cores::has_starved(const Cost& cost, const Claim& claim) const {
   const bool is_short = takes_under(cost.all(), whole - kSlotTime);
   const bool has_shard = fits_packets(cost, claim) || (is_short && packets_.free() > 0);
   if (has_shard && is_short && !lane.has_granted()) return true;
-  return !lane.has_queue() && (claim.owed_for == UINT8_MAX || (has_shard && lane.free() > 0));
+  const bool has_time = has_shard && lane.free() > 0 && lane.fits_without_margin(cost.all());
+  return !lane.has_queue() && (claim.owed_for == UINT8_MAX || has_time);
 }
 
 bool Cores::grant_uplink(const Cost& cost, const Claim& claim) {

@@ -20,7 +20,7 @@ struct Cost {
   Nanos jobs = 0;     ///< which any core can do
   Nanos packets = 0;  ///< which are for the shard's poll loop
   Nanos serial = 0;   ///< the part of `jobs` that cannot be spread over cores
-  Nanos largest = 0;  ///< if there are several: the work of the largest
+  Nanos largest = 0;  ///< if there are several: the jobs of the largest
   Nanos reading = 0;  ///< the part of `packets` that Host::readers share
 
   Nanos all() const { return jobs + packets; }
@@ -52,8 +52,9 @@ class Cores {
   void on_takeover(int server, bool is_lost);
   /// A slot has this much more decoding queued, or less.
   void on_queued(int lane, Slot slot, Nanos work);
-  /// As Ledger::expect and Ledger::add_received.
+  /// As Ledger::expect, Ledger::doubt and Ledger::add_received.
   void expect(Slot slot, const Cost& more, const Claim& claim);
+  void doubt(Slot slot, const Cost& more, int lane);
   void on_received(Slot slot, Nanos work);
 
   /// The uplink slot that the next two calls are about.
@@ -93,6 +94,7 @@ class Cores {
   Accounts packet_accounts_;
   Ledger packets_;
   SlotRing<SlotCounter> spared_;
+  Nanos unsold_ = 0;        ///< the work that a lane could do in a window beyond what is handed out
   Slot slot_ = 0;           ///< of `look_at`
   int lost_ = -1;           ///< the partner that is being taken over
   int takeover_slots_ = 0;  ///< that are left of that

@@ -56,7 +56,8 @@ void Ledger::advance(Slot present, Both rate, Window window, Nanos backlog) {
 
 Nanos Ledger::arrived(Slot present) const {
   const Slot last = present - 1;
-  return page(present).uplink.get(present) + page(last).downlink.get(last) + page(last).received.get(last);
+  return static_cast<Nanos>(demand(present).work.usual) + page(last).downlink.get(last) +
+         page(last).received.get(last);
 }
 
 // After a crash, downlink that is not granted yet gives way.
@@ -90,15 +91,31 @@ Ledger::Both Ledger::limit(Slot slot, Both left, Nanos packets) const {
   };
   const Nanos usual = std::min(window_.usual, own.until_next + window_.queue);
   const Nanos whole = usual + window_.whole - window_.usual;
-  return {supply(slot, usual).usual - ahead(usual) - left.usual,
-          supply(slot, whole).crash - ahead(whole) - left.crash};
+  // Under TDD, late samples move the window from slots that have no downlink into those that have.
+  const Both before = supply(slot, window_.lag);
+  return {supply(slot, window_.lag + usual).usual - before.usual - ahead(usual) - left.usual,
+          supply(slot, window_.lag + whole).crash - before.crash - ahead(whole) - left.crash};
 }
 
 // A partner cannot refuse what is left to it, and half of its time is for its own sites. So twice that must
 // pass the test too.
-Ledger::Both Ledger::demand(Slot slot, Nanos uplink, Nanos ours) const {
-  return {real(uplink), real(std::max(uplink + page(slot).theirs.get(slot),
-                                      2 * std::max(ours, page(slot).ours.get(slot))))};
+//
+// Partners' plans count in full until they are answered, but for no more than this host grants itself. So two
+// that are both asked too much take half each. A guess from their last answers is wrong whenever it matters.
+Ledger::Demand Ledger::demand(Slot slot, Nanos more, Nanos ours) const {
+  const Accounts::Page& in = page(slot);
+  const double booked = real(in.uplink.get(slot) + more);
+  const double expected = real(in.expected.get(slot));
+  const double theirs = real(in.theirs.get(slot));
+  double counted = 1;
+  if (const double unsure = real(in.unsure.get(slot)); unsure > 0 && expected > 0)
+    counted =
+        std::clamp(std::max((booked - expected) / (expected + theirs), 1 - unsure / expected), 0.0, 1.0);
+  const double excused = (1 - counted) * expected;
+  const double uplink = booked - excused;
+  return {{uplink, std::max(uplink + counted * theirs, 2 * real(std::max(ours, in.ours.get(slot))))},
+          std::max<Nanos>(in.packets.get(slot) - static_cast<Nanos>(excused), 0),
+          excused};
 }
 
 // The crash is now. A later one would add nothing more to this slot, and later slots are tested in their
@@ -107,10 +124,10 @@ Ledger::Both Ledger::left_by(Slot slot) const {
   const double backlog = real(accounts_.backlog.load(std::memory_order_relaxed));
   Both left{backlog, backlog};
   for (Slot at = present_; at < std::min(slot, present_ + accounts_.pages.size()); ++at) {
-    const Both more = demand(at, page(at).uplink.get(at));
+    const Both more = demand(at).work;
     const Both done = supply(at, kSlotTime);
     // Behind other slots' samples the shards are idle for less time than the sum of the cores says.
-    const double before = real(page(at).uplink.get(at) + page(at - 1).uplink.get(at - 1));
+    const double before = more.usual + real(page(at - 1).uplink.get(at - 1));
     const double least = -std::max(done.usual - kCrowding * before, 0.0) * real(window_.early) / kSlotTime;
     left = {std::max(left.usual + more.usual - done.usual, least),
             std::max(left.crash + more.crash - done.crash, least)};
@@ -140,19 +157,19 @@ Nanos Ledger::most_before(const Block& block) const {
   const Accounts::Page& in = page(slot_);
   // The first block after idle time needs no margin of its own, or a wide one would never go on a slow host.
   Nanos ours = block.partner.server < 0 ? 0 : left_to(block.partner);
-  if (block.partner.server >= 0 && (ours > 0 || left_.crash > 0)) ours += block.work - block.packets;
-  const Both with = demand(slot_, in.uplink.get(slot_) + block.work, ours);
-  const double packets = real(in.packets.get(slot_));
+  if (block.partner.server >= 0 && (ours > 0 || left_.crash > 0 || block.is_several)) ours += block.work;
+  const Demand with = demand(slot_, block.work, ours);
+  const double packets = real(with.packets);
   const double usual = limit_.usual - per_packet_.usual * packets;
   const double crash =
-      limit_.crash - per_packet_.crash * packets - (with.crash - with.usual) - real(block.tail);
+      limit_.crash - per_packet_.crash * packets - (with.work.crash - with.work.usual) - real(block.tail);
   // If this host dies just before it ends a block, the partner does all of that block again.
   const Nanos others = in.redo.get(slot_);
-  const double redo = others > 0 || has_queue() ? real(std::max(others, block.redo)) : 0;
+  const double redo = others > 0 || has_queue() || block.is_several ? real(std::max(others, block.redo)) : 0;
   // A site may delay the next uplink slot only as far as it has tokens, so a surge leaves room for a burst.
   const double kept = (1 - block.tokens) * std::max(usual - free_, 0.0);
-  return static_cast<Nanos>(
-      std::min(std::min(usual - redo, crash) - real(block.work), std::min(usual, crash) - kept - 1));
+  return static_cast<Nanos>(with.excused + std::min(std::min(usual - redo, crash) - real(block.work),
+                                                    std::min(usual, crash) - kept - 1));
 }
 
 void Ledger::note(const Block& block) {
@@ -160,7 +177,7 @@ void Ledger::note(const Block& block) {
   in.packets.add(slot_, block.packets);
   in.redo.raise(slot_, block.redo);
   if (block.partner.server < 0) return;
-  accounts_.exchanges[block.partner.server][slot_].ours.add(slot_, block.work - block.packets);
+  accounts_.exchanges[block.partner.server][slot_].ours.add(slot_, block.work);
   in.ours.raise(slot_, left_to(block.partner));
 }
 
@@ -178,6 +195,7 @@ void Ledger::add(const Block& block) {
 void Ledger::expect(Slot slot, const Block& block, Nanos jobs) {
   Accounts::Page& in = page(slot);
   in.uplink.add(slot, block.work);
+  in.expected.add(slot, block.work);
   in.packets.add(slot, block.packets);
   if (block.partner.server < 0 || jobs == 0) return;
   SlotCounter& theirs = accounts_.exchanges[block.partner.domain][slot].theirs;
@@ -198,14 +216,29 @@ Ledger::Both Ledger::slack_from(Slot slot) const {
   Both left = left_by(slot);
   Both slack{real(kNever), real(kNever)};
   for (Slot at = slot; at <= std::clamp(slot_, slot, slot + accounts_.pages.size()); ++at) {
-    const Both more = demand(at, page(at).uplink.get(at));
+    const Demand its = demand(at);
+    const Both more = its.work;
     if (more.crash > 0 || at == slot) {
-      const Both most = limit(at, left, page(at).packets.get(at));
+      const Both most = limit(at, left, its.packets);
       slack = {std::min(slack.usual, most.usual - more.usual),
                std::min(slack.crash, most.crash - more.crash)};
     }
     const Both done = supply(at, kSlotTime);
     left = {left.usual + more.usual - done.usual, left.crash + more.crash - done.crash};
+  }
+  return slack;
+}
+
+// The backlog has only the jobs that have come, and not their deadline. So these slots go by their books, and
+// are taken to have had their head start. The downlink keeps the usual time that they were granted beside.
+double Ledger::slack_before(Slot slot) const {
+  const double ahead = -rate_.usual * real(window_.early);
+  double slack = real(kNever);
+  for (Slot at = slot - 1; part_within(slot - at, window_.lag + window_.usual) > 0; --at) {
+    const Demand its = demand(at);
+    if (its.work.usual <= 0) continue;
+    const double spare = limit(at, {ahead, ahead}, its.packets).usual - its.work.usual;
+    slack = std::min(slack, std::max(spare, 0.0) / part_within(slot - at, window_.lag + window_.usual));
   }
   return slack;
 }
@@ -222,13 +255,13 @@ Nanos Ledger::downlink_room(Slot slot, double tokens) const {
   slot = std::max(slot, present_);
   const double booked = real(page(slot).downlink.get(slot));
   const double usual = phase(slot).downlink;
-  const double uplink = std::max(left_by(slot).usual + real(page(slot).uplink.get(slot)), 0.0);
+  const double uplink = std::max(left_by(slot).usual + demand(slot).work.usual, 0.0);
   const double free = std::max(supply(slot, kSlotTime).usual - uplink, 0.0);
   Both slack = slack_from(slot);
   // Partners' grants can overdraw the margin for good, and blank slots would not win it back.
   if (!is_taking_over_)
     slack.crash = std::max(slack.crash, tokens * (usual + lent() / 2) - std::max(booked, usual));
-  const double most = std::min(slack.usual + tokens * lent(), slack.crash);
+  const double most = std::min(std::min(slack.usual, slack_before(slot)) + tokens * lent(), slack.crash);
   return static_cast<Nanos>(std::max(usual - booked, 0.0) + std::lerp(std::min(most, free), most, tokens));
 }
 

@@ -29,6 +29,7 @@ class Ledger {
     Nanos usual = 0;      ///< after it, so that the partner has time to notice a crash
     Nanos whole = 0;      ///< the same once there has been one
     Nanos queue = whole;  ///< the most by which a slot may delay the next that has uplink
+    Nanos lag = 0;        ///< how much later than usual that last sample comes
   };
   /// An amount with no fault, and if the partner with the most were lost now.
   struct Both {
@@ -42,7 +43,8 @@ class Ledger {
     Nanos redo = 0;     ///< what doing it again would take of all the cores
     double tokens = 1;  ///< how far it may delay the next uplink slot, from 0 to 1
     Partner partner = {};
-    Nanos tail = 0;  ///< what the other cores cannot do of it while its serial part runs
+    Nanos tail = 0;           ///< what the other cores cannot do of it while its serial part runs
+    bool is_several = false;  ///< which have no need to go without a margin, as a lone block may
   };
 
   /// `accounts` outlives it.
@@ -57,9 +59,17 @@ class Ledger {
   /// Works out what earlier slots leave for this one, which the next calls are about.
   void look_at(Slot slot);
   /// The work that could be added without delaying the next uplink slot. It may be negative.
-  Nanos free() const { return static_cast<Nanos>(free_) - page(slot_).uplink.get(slot_); }
+  Nanos free() const { return static_cast<Nanos>(free_ - demand(slot_).work.usual); }
   /// The same, as far as the margin allows.
   Nanos room() const { return most_before({.tokens = 0}) - page(slot_).uplink.get(slot_); }
+  /// Whether the host's own grants, with this much more, take at most half of what the test allows.
+  bool leaves_half(Nanos work) const {
+    return 2 * real(page(slot_).uplink.get(slot_) - page(slot_).expected.get(slot_) + work) <= limit_.usual;
+  }
+  /// Whether a block would be the slot's first, or end in time if no server is lost.
+  bool fits_without_margin(Nanos work) const {
+    return page(slot_).redo.get(slot_) == 0 || demand(slot_, work).work.usual <= limit_.usual;
+  }
   bool has_queue() const { return left_.usual > 0; }
   /// Whether any booked slot has a block.
   bool has_granted() const;
@@ -71,7 +81,9 @@ class Ledger {
   /// Work that is not this ledger's to refuse: a partner's packets, and the jobs that would come here if it
   /// crashed. Each may be negative, to correct an estimate.
   void expect(Slot slot, const Block& block, Nanos jobs);
-  /// The same for work that starts now.
+  /// This much more of that work, or less, has only been asked of the partner.
+  void doubt(Slot slot, Nanos work) { page(slot).unsure.add(slot, work); }
+  /// Work that starts now, and that nothing can refuse either.
   void add_unplanned(Nanos work) { page(present_).uplink.add(present_, work); }
   void add_received(Slot slot, Nanos work) {
     slot = std::max(slot, present_);
@@ -107,6 +119,12 @@ class Ledger {
     double received = 0;
   };
 
+  struct Demand {
+    Both work;
+    Nanos packets = 0;
+    double excused = 0;  ///< what is booked, but not counted
+  };
+
   std::size_t phase_of(Slot slot) const {
     const Slot period = std::ssize(phases_);
     return period == 1 ? 0 : (slot % period + period) % period;
@@ -117,14 +135,16 @@ class Ledger {
   Both supply(Slot slot, Nanos time) const;
   /// The most uplink work that passes the test, in a slot with these packets.
   Both limit(Slot slot, Both left, Nanos packets) const;
-  /// Of a slot with this uplink, of which one partner would be left at least `ours`.
-  Both demand(Slot slot, Nanos uplink, Nanos ours = 0) const;
+  /// Of a slot with `more` granted, of which one partner would be left at least `ours`.
+  Demand demand(Slot slot, Nanos more = 0, Nanos ours = 0) const;
   Nanos left_to(const Partner& partner) const {
     return accounts_.exchanges[partner.server][slot_].ours.get(slot_) * partner.owners;
   }
   /// What earlier slots leave undone at this slot's last sample.
   Both left_by(Slot slot) const;
   Both slack_from(Slot slot) const;
+  /// What could be added in this slot, for the sake of earlier ones whose windows reach into it.
+  double slack_before(Slot slot) const;
   /// How full the slot may be for the block to go in.
   Nanos most_before(const Block& block) const;
   /// The part of the margin that a downlink with tokens may take.

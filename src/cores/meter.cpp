@@ -26,12 +26,27 @@ constexpr double kCloseCall = 0.85;
 constexpr double kCautionStep = 0.2;
 constexpr double kMostCaution = 0.3;
 constexpr double kCautionSlots = 256;
+// The packets' price remembers this many slots. It starts at the table's, which weighs as much as this in
+// each.
+constexpr double kPriceSlots = 128;
+constexpr double kPricePrior = micros(4);
 
 }  // namespace
 
 void Meter::Unbooked::measure(double elapsed, Nanos spent_so_far, double booked_cores) {
   const double more = real(spent_so_far - std::exchange(spent, spent_so_far));
   cores += (std::clamp(more / elapsed, 0.0, most) - std::min(booked_cores, 2 * most) - cores) / kLoadSlots;
+}
+
+double Meter::unsold_rate() const { return host_rate_ * (1 - kHostUse) / kHostUse; }
+
+// Rounds have a fixed cost too, so all of their time over their packets is the most that one more can cost.
+// Where that is above the table it says nothing, and the rest counts as unbooked.
+void Meter::price_packets(double spent, Nanos booked) {
+  rounds_.spent += (spent / scale() - rounds_.spent) / kPriceSlots;
+  rounds_.by_table += (real(booked) / packet_price_ - rounds_.by_table) / kPriceSlots;
+  packet_price_ =
+      std::min((rounds_.spent + kPricePrior) / (std::max(rounds_.by_table, 0.0) + kPricePrior), 1.0);
 }
 
 void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos reading, Nanos all) {
@@ -51,6 +66,8 @@ void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos r
   behind_ = std::max<Nanos>(std::min(wait, std::exchange(last_wait_, wait)) - kUsualWait, 0);
   const double wanted = std::min(real(behind_) / kSlotTime, 1.0) / 2;
   const double elapsed = real(std::max(now - std::exchange(ticked_, now), kSlotTime / 2));
+  const double spent = real(measured.overhead - shard_.spent + measured.readers - readers_.spent);
+  price_packets(std::clamp(spent, 0.0, elapsed * cores_), packets + reading);
   shard_.measure(elapsed, measured.overhead, scale() * real(packets) / kSlotTime - wanted);
   // A shard that is not flooded reads for itself. That is then unbooked on its core, but not on the host.
   readers_.measure(elapsed, measured.readers, scale() * real(reading) / kSlotTime);

@@ -24,8 +24,12 @@ class Meter {
   void tick(Nanos now, const Measurements& measured, Nanos packets, Nanos reading, Nanos all);
 
   double scale() const { return scale_.value(); }
+  /// What the table's packets are worth in its jobs: under 1 where this host handles them faster than those.
+  double packet_price() const { return packet_price_; }
   double host_rate() const { return host_rate_; }
   double crash_rate() const { return crash_rate_; }
+  /// What the cores could do beyond `host_rate`, if every estimate were right.
+  double unsold_rate() const;
   double shard_rate() const { return shard_rate_; }
   /// The work by which the shard's poll loop is behind.
   Nanos behind() const { return static_cast<Nanos>(static_cast<double>(behind_) * shard_rate_); }
@@ -40,6 +44,8 @@ class Meter {
     void measure(double elapsed, Nanos spent_so_far, double booked_cores);
   };
 
+  void price_packets(double spent, Nanos booked);
+
   Books& books_;
   int cores_;
   CostScale scale_;
@@ -52,6 +58,8 @@ class Meter {
   Unbooked readers_{.most = static_cast<double>(cores_)};
   Unbooked heartbeats_;
   Addend unbooked_;
+  JobTimes rounds_;  ///< lately, in a slot: all that was not jobs, and what the table says of the packets
+  double packet_price_ = 1;
   Nanos ticked_ = kLongAgo;
   Nanos last_wait_ = 0;
   Nanos behind_ = 0;

@@ -1,5 +1,4 @@
 # 150 small TDD sites surge both ways at a small MTU, and one of three servers dies (search seed 51760020).
-# open bug: T2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 seed: 51760020

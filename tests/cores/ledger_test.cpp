@@ -140,6 +140,61 @@ TEST_F(TwoCores, ServersThatDieTogetherShareThatHalf) {
   EXPECT_EQ(all, (kLead * kSlotTime + kWindow.whole) / 3);
 }
 
+TEST_F(TwoCores, OnlyALoneBlockGoesWithoutAMargin) {
+  Ledger::Block most{.work = micros(1700), .redo = kSmall, .partner = kPartner};
+  ledger.look_at(kLead);
+  EXPECT_TRUE(ledger.fits(most));
+  most.is_several = true;
+  EXPECT_FALSE(ledger.fits(most));
+}
+
+TEST_F(TwoCores, APartnersUnansweredPlansCountInFullButForNoMoreThanHalf) {
+  const auto room_beside = [](Nanos asked, bool is_answered) {
+    Accounts own{16, 3};
+    Ledger one(own, {0, 0, 0, 0, 1});
+    one.advance(0, {kCores, kCores}, kWindow, 0);
+    one.expect(kLead, {.work = asked / 4, .packets = asked / 4, .partner = kPartner}, 3 * asked / 4);
+    if (!is_answered) one.doubt(kLead, asked / 4);
+    one.look_at(kLead);
+    Nanos work = 0;
+    while (one.try_add({kSmall})) work += kSmall;
+    return real(work);
+  };
+  EXPECT_NEAR(room_beside(micros(1200), false), 2 * kWindow.whole - micros(1200), kSmall);
+  EXPECT_NEAR(room_beside(millis(50), false), kWindow.whole, kSmall);
+  EXPECT_NEAR(room_beside(micros(2000), true), 2 * kWindow.whole - micros(2000), kSmall);
+}
+
+TEST(Tdd, LateSamplesMoveTheWindowIntoTheDownlinksSlots) {
+  constexpr Nanos kDownlink = micros(400);
+  const auto room_with = [](Nanos lag) {
+    Accounts books{16, 3};
+    Ledger ledger(books, {0, 0, 0, 0, 1});
+    for (Slot slot = 0; slot <= 200; ++slot) {
+      ledger.advance(slot, {kCores, kCores}, {.usual = kSlotTime, .whole = kSlotTime, .lag = lag}, 0);
+      if (slot % 5 <= 2) ledger.add_downlink(slot, kDownlink, 1, true);
+    }
+    ledger.look_at(204);
+    Nanos work = 0;
+    while (ledger.try_add({kSmall})) work += kSmall;
+    return work;
+  };
+  EXPECT_EQ(room_with(0), kSlotOfWork);
+  EXPECT_EQ(room_with(kSlotTime), kSlotOfWork - kDownlink);
+}
+
+TEST(Tdd, ASuddenDownlinkHasOnlyWhatTheUplinkSlotBeforeItLeaves) {
+  constexpr Nanos kLeft = micros(300);
+  constexpr Ledger::Window kTwoSlots{0, 2 * kSlotTime, 2 * kSlotTime};
+  Accounts books{16, 3};
+  Ledger ledger(books, {0, 0, 0, 0, 1});
+  ledger.advance(0, {kCores, kCores}, kTwoSlots, 0);
+  ledger.look_at(kLead);
+  ASSERT_TRUE(ledger.try_add({2 * kSlotOfWork - kLeft}));
+  ledger.advance(kLead + 1, {kCores, kCores}, kTwoSlots, kSlotOfWork - kLeft);
+  EXPECT_EQ(ledger.downlink_room(kLead + 1, 1), kLeft);
+}
+
 TEST_F(TwoCores, ALargeBlockEndsSoonEnoughToBeRepeated) {
   const Ledger::Block large{.work = micros(700), .redo = micros(700)};
   ledger.look_at(kLead);

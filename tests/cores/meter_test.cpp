@@ -20,6 +20,24 @@ TEST(Meter, HoldsBackSomeOfTheCoresForAWhileAfterResultsThatWereNearlyLate) {
   EXPECT_NEAR(rate_after(5000, 0.7) / calm, 1, 0.01);
 }
 
+TEST(Meter, LearnsThatPacketsAreCheaperThanTheTableAndForgetsItAgain) {
+  constexpr Nanos kByTable = micros(200);
+  Books books(16, 2, 1);
+  Meter meter(books, 4, 1);
+  Slot slot = 0;
+  Nanos overhead = 0;
+  const auto price_if_they_take = [&](Nanos time) {
+    for (int left = 2000; left > 0; --left) {
+      const auto booked = static_cast<Nanos>(meter.packet_price() * kByTable);
+      overhead += time;
+      meter.tick(slot_start(++slot), {.overhead = overhead}, booked, 0, booked);
+    }
+    return meter.packet_price();
+  };
+  EXPECT_NEAR(price_if_they_take(kByTable / 2), 0.5, 0.02);
+  EXPECT_EQ(price_if_they_take(2 * kByTable), 1) << "dearer ones count as unbooked time";
+}
+
 /// Plays slots of 20 jobs that the table gives 10 us each.
 void run_jobs(CostScale& scale, int slots, Nanos spent, bool is_whole = true) {
   for (int slot = 0; slot < slots; ++slot) {

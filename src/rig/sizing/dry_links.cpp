@@ -103,8 +103,8 @@ class Links {
     if (direction == Direction::kUplink) {
       posting.message_bytes =
           copies * (protocol::kUplinkBytesPerSite + protocol::kMessageBytesPerBlock * sum.blocks);
-      hosts_[standby]->expect({.slot = slot, .site = place.site, .partner = owner},
-                              {.bytes = sum.work.bytes});
+      hosts_[standby]->expect({.slot = slot, .site = place.site, .partner = owner}, {.bytes = sum.work.bytes},
+                              {});
     }
     hosts_[owner]->post(posting, requests_);
   }

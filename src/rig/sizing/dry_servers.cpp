@@ -174,7 +174,7 @@ class Pool {
       one.work.jobs = std::min(one.work.jobs, std::max(part, one.serial));
     }
     if (const auto cause = asked->cores.try_uplink(one)) return cause;
-    other->cores.expect(place(site, slot, self), one.work);
+    other->cores.expect(place(site, slot, self), one.work, {});
 
     const Slot arrives = slot + arrives_after();
     const Nanos reading = settings_.cores_per_server > 1 ? server::reading(settings_.mtu, pdu.work.bytes) : 0;

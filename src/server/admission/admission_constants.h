@@ -5,18 +5,11 @@
 /// What several parts of admission share. docs/admission.md says what each is for.
 namespace ranpool::server {
 
-/// The memory of what follows the machine, and of what follows the load.
+/// The memory of what follows the machine.
 inline constexpr double kMachineSlots = 128;
-inline constexpr double kLoadSlots = 8;
 
 /// The share of the cores that is handed out. The rest makes errors of estimate die away.
 inline constexpr double kCoreUse = 0.94;
-/// The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
-inline constexpr double kShardUse = 0.77;
-/// Admitted work ends within this share of the time from a slot's last sample to its last useful result.
-inline constexpr double kQueueShare = 0.75;
-/// The share of that time which is CoreLedger::Windows::lent.
-inline constexpr double kLentShare = 0.125;
 
 /// The share of the link that is handed out.
 inline constexpr double kLinkUse = 0.98;

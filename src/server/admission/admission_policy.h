@@ -43,8 +43,9 @@ class AdmissionPolicy {
   virtual void on_takeover(NodeId /*partner*/, bool /*is_lost*/) {}
   /// A plan for a partner has come.
   virtual void on_partners_plan(Slot /*slot*/) {}
-  /// The uplink work that the partner is expected to have granted has changed by this much.
-  virtual void expect(const SiteSlot& /*place*/, Work /*more*/) {}
+  /// The uplink work that the partner is expected to have granted has changed by `more`, and the part of it
+  /// that the partner has yet to answer by `unsure`.
+  virtual void expect(const SiteSlot& /*place*/, Work /*more*/, Work /*unsure*/) {}
   /// Whether this host's own sites have been served.
   virtual bool is_settled(Slot /*slot*/, Nanos /*now*/) const { return true; }
   /// Answers for an offered block, which already has its link bytes. It is granted if it fits.

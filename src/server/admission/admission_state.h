@@ -15,6 +15,7 @@ struct AttemptAdmission {
   State state = State::kOpen;
   Cause cause = Cause::kCores;
   std::uint8_t tokens = 0;  ///< as in its Offer
+  bool is_offered_here = false;
 };
 
 /// The same for a site's slot.
@@ -22,7 +23,7 @@ struct SlotAdmission {
   std::size_t unanswered = 0;  ///< of this server's requests
   Work asked;                  ///< by all of its attempts
   Work granted;                ///< by this server
-  Work partners;               ///< granted by the partner; an estimate until `told`
+  Work partners;               ///< granted by the partner; at most this, until `told`
   bool in_hand = false;        ///< this server or its partner is answering it
   bool told = false;           ///< by the partner
   bool has_news = false;       ///< for the partner

@@ -34,7 +34,7 @@ struct Request {
   bool is_recovery = false;  ///< of acknowledged blocks: it comes first, and is nobody's after a crash
 
   // Set by admission.
-  Nanos largest = 0;  ///< if it stands for several blocks: the work of the largest
+  Nanos largest = 0;  ///< if it stands for several blocks: the jobs of the largest
   float rank = 0;     ///< the lowest is served first
   float tokens = 0;   ///< how much of the queue it may use, from 0 to 1
   bool owed = false;  ///< it goes on its site's guaranteed share

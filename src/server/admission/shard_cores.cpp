@@ -77,7 +77,7 @@ void ShardCores::tick(Nanos now, const cores::Measurements& measured, Nanos lag)
 
 void ShardCores::on_handed_in(Slot slot, std::int64_t bytes) {
   port_.on_handed_in(slot, bytes);
-  cores_.on_received(arriving_in(timing_, slot), receiving(bytes));
+  cores_.on_received(arriving_in(timing_, slot), priced(receiving(bytes)));
 }
 
 void ShardCores::look_at(Slot slot) {
@@ -87,7 +87,8 @@ void ShardCores::look_at(Slot slot) {
 
 cores::Cost ShardCores::cost_of(const Request& request) const {
   const Work& work = request.work;
-  return {work.jobs, work.packets, request.serial, request.largest, reading(mtu_, work.bytes)};
+  return {work.jobs, priced(work.packets), request.serial, request.largest,
+          priced(reading(mtu_, work.bytes))};
 }
 
 cores::Claim ShardCores::claim_of(const SiteSlot& place) const {
@@ -129,7 +130,8 @@ std::optional<Cause> ShardCores::try_downlink(const Request& request) {
   return fits ? std::nullopt : std::optional(has_time ? Cause::kPort : Cause::kCores);
 }
 
-void ShardCores::expect(const SiteSlot& place, Work more) {
+void ShardCores::expect(const SiteSlot& place, Work more, Work unsure) {
+  cores_.doubt(place.slot, cost_of({.work = unsure}), place.lane);
   cores_.expect(place.slot, cost_of({.work = more}), claim_of(place));
   port_.expect(place.slot, more.bytes);
 }

@@ -18,7 +18,7 @@ class ShardCores {
   void on_takeover(NodeId partner, bool is_lost) { cores_.on_takeover(partner.index(), is_lost); }
   void on_queued(int lane, Slot slot, Nanos work) { cores_.on_queued(lane, slot, work); }
   void on_handed_in(Slot slot, std::int64_t bytes);
-  void expect(const SiteSlot& place, Work more);
+  void expect(const SiteSlot& place, Work more, Work unsure);
 
   /// The uplink slot that the next three calls are about.
   void look_at(Slot slot);
@@ -36,6 +36,9 @@ class ShardCores {
   const HostPort& port() const { return port_; }
 
  private:
+  Nanos priced(Nanos packets) const {
+    return static_cast<Nanos>(meter().packet_price() * cores::real(packets));
+  }
   cores::Cost cost_of(const Request& request) const;
   cores::Claim claim_of(const SiteSlot& place) const;
   cores::Claim claim_of(const Request& request) const;

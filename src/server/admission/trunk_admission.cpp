@@ -9,8 +9,6 @@ using Answer = Request::Answer;
 
 // No shard wakes another, so one that waits for the others looks this often.
 constexpr Nanos kPoll = micros(20);
-// A smaller block is not worth asking the standby about, unless it does not fit here.
-constexpr Nanos kWorthOffering = micros(25);
 // A site that has been silent for this many slots has stopped.
 constexpr Slot kStoppedSlots = 128;
 // A site brings this part of its uplink share to its standby, which may have no other when the owner and the
@@ -19,6 +17,12 @@ constexpr double kStandbysPart = 1.0 / 32;
 constexpr int kLongOverdue = 64;
 
 bool is_open(const Request& request) { return request.answer == Answer::kNone; }
+
+Nanos work_of(std::span<const Request> requests) {
+  Nanos work = 0;
+  for (const Request& request : requests) work += request.work.all();
+  return work;
+}
 
 // Otherwise each server has a site of its own.
 bool is_sparse(const protocol::Settings& settings) { return settings.sites < settings.servers; }
@@ -201,7 +205,10 @@ Nanos TrunkAdmission::decide(Direction direction, Nanos now, std::vector<Request
 void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
   LinkArbiter& link = way_of(direction).link;
   const int plans = std::exchange(queue.plans, 0);
-  const bool is_dealt = link.is_dealt(queue.slot, now);
+  // A swamped shard has plans in its queue for longer than the link's report waits for them.
+  const Nanos patience = (timing_.uplink.dealt - timing_.uplink.reports) / 2;
+  is_early_ = direction == Direction::kUplink && !link.is_gathered(queue.slot, now - patience, plans);
+  const bool is_dealt = link.is_dealt(queue.slot, now) && !must_wait(0, work_of(queue.requests));
   if (plans == 0 && !is_dealt && queue.wants.conforming == 0) return;
   link.bring(queue.slot, std::exchange(queue.bytes, 0), 0);
   if (direction == Direction::kUplink) cores_.look_at(queue.slot);
@@ -241,11 +248,16 @@ void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
   link.bring(queue.slot, 0, plans);
 }
 
+// A host cannot refuse what its partners grant, so it leaves them half until their plans have come too.
+bool TrunkAdmission::must_wait(int lane, Nanos work) const {
+  return is_early_ && !cores_.lane(lane).leaves_half(work);
+}
+
 bool TrunkAdmission::has_room_for(std::span<const Request> requests) const {
   Nanos work = 0;
   for (const Request& request : requests)
     work += is_open(request) && request.is_conforming() ? request.work.all() : 0;
-  return work <= cores_.room(0);
+  return work <= cores_.room(0) && !must_wait(0, work);
 }
 
 // The usual way: all that goes to one partner is paid for at once, if none of it has to queue.
@@ -263,7 +275,7 @@ void TrunkAdmission::grant_together(Direction direction, std::span<Request> requ
       sum.bytes += last->bytes;
       sum.serial = std::max(sum.serial, last->serial);
       sum.tokens = std::min(sum.tokens, last->tokens);
-      sum.largest = std::max(sum.largest, last->work.all());
+      sum.largest = std::max(sum.largest, last->work.jobs);
     }
     if (!link.try_take(sum)) continue;
     if (is_uplink ? cores_.try_uplink(sum) : cores_.try_downlink(sum)) {
@@ -276,6 +288,7 @@ void TrunkAdmission::grant_together(Direction direction, std::span<Request> requ
 
 void TrunkAdmission::serve_conforming(Direction direction, std::span<Request> requests, bool is_last_chance) {
   for (Request& request : requests) {
+    if (must_wait(request.place.lane, request.work.all())) return;
     if (way_of(direction).link.try_take(request)) {
       place(direction, request, true);
     } else if (is_last_chance) {

@@ -29,7 +29,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   }
   void on_takeover(NodeId partner, bool is_lost) override { cores_.on_takeover(partner, is_lost); }
   void on_partners_plan(Slot slot) override;
-  void expect(const SiteSlot& place, Work more) override { cores_.expect(place, more); }
+  void expect(const SiteSlot& place, Work more, Work unsure) override { cores_.expect(place, more, unsure); }
   bool is_settled(Slot slot, Nanos now) const override;
   void take_offer(Request& request) override;
   void on_offer_failed(const Request& request) override { stretcher_.on_offer_failed(request); }
@@ -67,6 +67,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   std::int64_t guarantee(Slot slot) const;
   std::int64_t standbys_part() const;
   void serve(Direction direction, Queue& queue, Nanos now);
+  bool must_wait(int lane, Nanos work) const;
   bool has_room_for(std::span<const Request> requests) const;
   void grant_together(Direction direction, std::span<Request> requests);
   void serve_conforming(Direction direction, std::span<Request> requests, bool is_last_chance);
@@ -87,7 +88,8 @@ class TrunkAdmission final : public AdmissionPolicy {
   std::vector<Slot> heard_;      ///< by site
   Slot ticked_ = slot_at(kLongAgo);
   Slot listening_since_ = 0;
-  Nanos offered_ = 0;  ///< by the queue that is being served
+  bool is_early_ = false;  ///< more plans are due for the uplink slot that is being served
+  Nanos offered_ = 0;      ///< by the queue that is being served
   bool has_spare_time_ = true;
 };
 

@@ -35,6 +35,15 @@ std::uint8_t slots_waited(std::string_view tdd_pattern, std::uint8_t refusals) {
       std::min<std::int64_t>(refusals * std::ssize(tdd_pattern) / uplink_slots, UINT8_MAX - 1));
 }
 
+// Each earlier reception is estimated and demapped again, and demapping is about half of a code block's time.
+phy::DecodeCost cost_with_combining(const phy::Config& config, const phy::Pusch& pusch) {
+  phy::DecodeCost cost = phy::decode_cost(config, pusch);
+  if (config.kind == phy::Config::Kind::kTunable) return cost;
+  cost.estimation += cost.estimation * pusch.transmission;
+  cost.code_block += cost.code_block * pusch.transmission / 2;
+  return cost;
+}
+
 }  // namespace
 
 UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store)
@@ -46,8 +55,7 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
               parts.context.settings.policy == protocol::Policy::kPooled),
       grants_(parts.context.timing.grants, 2),
       cover_(parts.context.timing.cover_admission, 2),
-      refusals_(last_refusal(parts.context), 2),
-      granted_(parts.context.settings.sites) {
+      refusals_(last_refusal(parts.context), 2) {
   requests_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   offers_.reserve(kMaxOffers);
 }
@@ -61,7 +69,7 @@ fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Att
 void UplinkAdmission::measure(Attempt& attempt) const {
   const protocol::Settings& settings = parts_.context.settings;
   const int block_bytes = attempt.pusch.pdu.tb_size;
-  const phy::DecodeCost cost = phy::decode_cost(settings.phy, attempt.pusch);
+  const phy::DecodeCost cost = cost_with_combining(settings.phy, attempt.pusch);
   attempt.link_bytes = static_cast<std::int32_t>(protocol::uplink_bytes(settings, attempt.pusch));
   const std::int64_t samples = attempt.link_bytes / settings.uplink_copies;
   // The block itself goes to one of the two.
@@ -70,9 +78,8 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   attempt.code_blocks = static_cast<std::uint16_t>(cost.code_blocks);
   // Each part costs all of the block's packets and estimation, so smaller ones would win little and take very
   // many attempts.
-  const Nanos fixed = attempt.work.packets + cost.estimation;
   const Nanos idle = cost.code_block * (settings.cores_per_server - 1);
-  const Nanos most = std::max(policy_.largest_block() - fixed - idle, attempt.work.packets / 2);
+  const Nanos most = std::max(policy_.largest_block() - cost.estimation - idle, attempt.work.packets / 2);
   if (cost.code_block * cost.code_blocks > most) {
     // Code blocks that all run at once take no longer than one.
     const Nanos part = std::max<Nanos>({most / cost.code_block, settings.cores_per_server / 2, 1});
@@ -89,16 +96,14 @@ void UplinkAdmission::on_plan(UplinkSlot& slot) {
   if (slot.is_owner || (!admission.in_hand && parts_.peers.is_absent(slot.partner)))
     return request(slot, true);
   policy_.on_partners_plan(slot.slot);
-  // Until the owner says, it is expected to grant as it last did. If both servers went by that alone, they
-  // would take turns at granting all and nothing.
-  const Granted& lately = granted_[slot.site->index];
-  if (!admission.told)
-    expect(slot, admission.asked.at_most((admission.asked * lately.share).at_least(lately.most)));
+  if (!admission.told) expect(slot, admission.asked, false);
 }
 
-void UplinkAdmission::expect(UplinkSlot& slot, Work work) const {
-  const Work more = work - std::exchange(slot.admission.partners, work);
-  if (more.jobs != 0 || more.packets != 0) policy_.expect(slot.place(), more);
+void UplinkAdmission::expect(UplinkSlot& slot, Work work, bool has_told) const {
+  const Work before = std::exchange(slot.admission.partners, work);
+  const Work was_unsure = std::exchange(slot.admission.told, has_told) ? Work{} : before;
+  if (work.all() > 0 || before.all() > 0)
+    policy_.expect(slot.place(), work - before, (has_told ? Work{} : work) - was_unsure);
 }
 
 Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& attempt) const {
@@ -214,7 +219,16 @@ void UplinkAdmission::send_refusal(const UplinkSlot& slot, Attempt& attempt) {
 }
 
 void UplinkAdmission::on_offer(const protocol::Offer& offer) {
-  if (offers_.size() < kMaxOffers && protocol::is_plausible(offer.attempt.slot)) offers_.push_back(offer);
+  if (offers_.size() >= kMaxOffers || !protocol::is_plausible(offer.attempt.slot)) return;
+  offers_.push_back(offer);
+  const auto [slot, attempt] =
+      find_attempt(slots_, offer.attempt.site, offer.attempt.slot, offer.attempt.index);
+  if (attempt == nullptr || slot->missing_entries > 0 || slot->is_owner || slot->admission.told ||
+      attempt->admission.state != State::kOpen)
+    return;
+  // At once, so that the first offer is not judged beside the others. A message may come twice.
+  if (!std::exchange(attempt->admission.is_offered_here, true))
+    expect(*slot, slot->admission.partners - attempt->work, false);
 }
 
 bool UplinkAdmission::settle(const protocol::Offer& offer) {
@@ -233,10 +247,6 @@ bool UplinkAdmission::settle(const protocol::Offer& offer) {
 void UplinkAdmission::take(UplinkSlot& slot, Attempt& attempt, protocol::Offer offer) {
   Request request = request_for(slot, attempt);
   request.tokens = static_cast<float>(offer.tokens) / UINT8_MAX;
-  // The standby has booked the block as its partner's.
-  const Work expected = slot.admission.partners;
-  const bool is_expected = !slot.is_owner && !slot.admission.told && expected.jobs >= attempt.work.jobs;
-  if (is_expected) expect(slot, expected - attempt.work);
   policy_.take_offer(request);
   if (request.answer == Answer::kGranted) {
     if (!slot.is_owner) parts_.context.count(Counter::shared_blocks);
@@ -273,18 +283,13 @@ void UplinkAdmission::on_load(NodeId partner, const protocol::SlotLoad& load) {
   if (slot == nullptr || slot->partner != partner) return;
   SlotAdmission& admission = slot->admission;
   // Its grants only add up, so a message that says less is an old one.
-  const Work told = std::exchange(admission.told, true) ? admission.partners : Work{};
+  const Work told = admission.told ? admission.partners : Work{};
   const Work& asked = admission.asked;
   const Nanos packets = std::max<Nanos>(load.packets, told.packets);
   const double share =
       std::min(static_cast<double>(packets + 1) / static_cast<double>(asked.packets + 1), 1.0);
-  expect(*slot, {std::max<Nanos>(load.jobs, told.jobs), packets, (asked * share).bytes});
-  if (slot->is_owner) return;
-  admission.in_hand = true;
-  Granted& lately = granted_[slot->site->index];
-  const auto by_both = static_cast<double>(admission.partners.all() + admission.granted.all() + 1);
-  lately = {std::min(by_both / static_cast<double>(asked.all() + 1), 1.0),
-            admission.partners.at_least(lately.most * (1 - 1 / kLoadSlots))};
+  expect(*slot, {std::max<Nanos>(load.jobs, told.jobs), packets, (asked * share).bytes}, true);
+  admission.in_hand |= !slot->is_owner;
 }
 
 // Each of the pair now answers what the other has not.

@@ -24,12 +24,6 @@ class UplinkAdmission {
   Nanos on_time();
 
  private:
-  /// What a site's owner has lately granted it.
-  struct Granted {
-    double share = 1;  ///< of its last plan
-    Work most;
-  };
-
   fronthaul::Section section_of(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for_records(const UplinkSlot& slot) const;
@@ -43,7 +37,8 @@ class UplinkAdmission {
   bool settle(const protocol::Offer& offer);
   void take(UplinkSlot& slot, Attempt& attempt, protocol::Offer offer);
   void cover(UplinkSlot& slot);
-  void expect(UplinkSlot& slot, Work work) const;
+  /// What the partner has granted if it `has_told`, and else the most that it can have.
+  void expect(UplinkSlot& slot, Work work, bool has_told) const;
   /// The partner is told at the end of the turn, and the site must have been by then.
   void tell_now(UplinkSlot& slot);
   void tell(UplinkSlot& slot) const;
@@ -56,8 +51,7 @@ class UplinkAdmission {
 
   SlotTimer grants_;  ///< the owner's have left
   SlotTimer cover_;
-  SlotTimer refusals_;            ///< those that have waited for a grant must leave
-  std::vector<Granted> granted_;  ///< by site
+  SlotTimer refusals_;  ///< those that have waited for a grant must leave
   std::vector<Request> requests_;
   std::vector<protocol::Offer> offers_;
   std::vector<UplinkSlot*> urgent_;

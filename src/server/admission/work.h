@@ -19,12 +19,6 @@ struct Work {
   Work operator-(const Work& other) const {
     return {jobs - other.jobs, packets - other.packets, bytes - other.bytes};
   }
-  Work at_least(const Work& other) const {
-    return {std::max(jobs, other.jobs), std::max(packets, other.packets), std::max(bytes, other.bytes)};
-  }
-  Work at_most(const Work& other) const {
-    return {std::min(jobs, other.jobs), std::min(packets, other.packets), std::min(bytes, other.bytes)};
-  }
   Work operator*(double share) const {
     const auto part = [&](std::int64_t whole) { return std::llround(share * static_cast<double>(whole)); };
     return {part(jobs), part(packets), part(bytes)};

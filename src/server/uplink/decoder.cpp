@@ -131,8 +131,9 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   }
   const Nanos start = slot_start(slot.slot);
   // Within a slot the cheapest go first, so that an overrun costs a few large blocks rather than every
-  // carrier.
-  const Nanos due = start + context.timing.finish_target + std::min(job->by_table, kSlotTime / 2);
+  // carrier. A hedge comes after them all, or two late partners would make each other later.
+  const Nanos due = start + context.timing.finish_target + std::min(job->by_table, kSlotTime / 2) +
+                    (attempt.mine ? 0 : kSlotTime / 2);
   parts_.admission.policy().on_queued(slot.site->lane, slot.slot, job->by_table);
   attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, due, start + context.timing.last_result);
 }
