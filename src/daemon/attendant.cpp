@@ -22,6 +22,27 @@ constexpr std::uint64_t kDiskMargin = std::uint64_t{16} << 20;
 // By default, so that the disk of a quiet node stops filling as soon as a busy one's.
 constexpr std::chrono::minutes kHistoryInService(5);
 
+std::vector<ops::WatchedCarrier> carriers_of(const config::Deployment& deployment, const NodeMemory& memory,
+                                             NodeId node) {
+  const protocol::Settings& settings = deployment.settings;
+  const double ticks_a_second = static_cast<double>(slot_at(millis(1000))) / settings.time_scale;
+  std::vector<ops::WatchedCarrier> carriers;
+  CarrierId next = node.kind() == NodeKind::kSite ? node.index() * settings.carriers_per_site : 0;
+  for (const node::CarrierCounters& counters : memory.carrier_counters(node)) {
+    const CarrierId id = next++;
+    const protocol::Carrier its = settings.carrier(id);
+    if (its.prbs == 0) continue;
+    const auto prbs = [&](Direction way) {
+      return ticks_a_second * its.prbs_per_tick() * settings.slot_share(its, way);
+    };
+    carriers.push_back({&counters,
+                        deployment.site_name(settings.site_of_carrier(id)),
+                        deployment.cell_name(id),
+                        {prbs(Direction::kUplink), prbs(Direction::kDownlink)}});
+  }
+  return carriers;
+}
+
 }  // namespace
 
 std::vector<ops::Watched> watch(const config::Deployment& deployment, const NodeMemory& memory,
@@ -31,6 +52,7 @@ std::vector<ops::Watched> watch(const config::Deployment& deployment, const Node
   for (const NodeId node : nodes) {
     const bool named = node.kind() == NodeKind::kSite && !deployment.inventory.sites.empty();
     watched.push_back({node, &memory.counters(node), named ? deployment.site_name(node.index()) : ""});
+    watched.back().carriers = carriers_of(deployment, memory, node);
   }
   return watched;
 }

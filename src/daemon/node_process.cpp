@@ -119,6 +119,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().turns = &turns_;
     all.back().folder = folder_ids_.at(node);
     all.back().news = &news_;
+    all.back().carriers = memory_.carrier_counters(node);
     all.back().clock = &memory_.control(node).clock;
     if (options_.supervised) all.back().played_steps = &memory_.control(node).clock_offset;
   }

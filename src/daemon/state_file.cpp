@@ -151,7 +151,8 @@ void move_to_memory(const live::Descriptor& file, const live::Descriptor& memory
   PartTable to(memory);
   std::vector<PartTable::Extent> left;
   for (const NodeId node : nodes) {
-    for (const Part part : {Part::kSurviving, Part::kRing, Part::kCounters, Part::kCounterNames}) {
+    for (const Part part :
+         {Part::kSurviving, Part::kRing, Part::kCounters, Part::kCounterNames, Part::kCarrierCounters}) {
       const auto extent = from.find(node, part);
       if (!extent) continue;
       to.add(node, part, extent->size, from.read(node, part));

@@ -91,6 +91,9 @@ struct Deliver {
   Nanos t = 0;
   bool in_doubt = false;  ///< nobody can vouch for its ACK, and the application was told so
   LedgerDigest ledger = 0;
+  std::uint8_t snr = 0;  ///< the receiver's, in half dB above -64. 0 is not known
+
+  double snr_db() const { return snr / 2.0 - 64; }
 };
 
 /// Upper layers: the application has the block, out of order.

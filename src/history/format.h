@@ -79,7 +79,7 @@ void fields(auto& io, Combine& e) { io.numbers(e.slot, e.user, e.seq, e.wanted, 
 void fields(auto& io, Deliver& e) {
   io.numbers(e.user, e.seq, e.t);
   io.word(e.digest);
-  io.last_flag_and_word(e.in_doubt, e.ledger);
+  io.last_flag_and_word(e.in_doubt, e.ledger, e.snr);
 }
 void fields(auto& io, Recovered& e) {
   io.numbers(e.user, e.seq, e.t, e.in_doubt, e.may_repeat);
@@ -145,6 +145,12 @@ class FieldWriter {
     number(set);
     word(value);
   }
+  void last_flag_and_word(bool set, std::uint64_t value, std::uint8_t more) {
+    if (more == 0) return last_flag_and_word(set, value);
+    number(set);
+    word(value);
+    number(more);
+  }
   void time_near(Slot slot, Nanos time) { number(static_cast<Nanos>(time - origin_of(slot))); }
 
  private:
@@ -185,6 +191,10 @@ class FieldReader {
   void last_flag_and_word(bool& set, std::uint64_t& value) {
     last_flag(set);
     if (at_ != end_) word(value);
+  }
+  void last_flag_and_word(bool& set, std::uint64_t& value, std::uint8_t& more) {
+    last_flag_and_word(set, value);
+    last_numbers(more);
   }
   void time_near(Slot slot, Nanos& time) {
     number(time);

@@ -11,6 +11,7 @@
 #include "live/outbox.h"
 #include "live/senders.h"
 #include "live/slew_watch.h"
+#include "node/carrier_counters.h"
 #include "node/node.h"
 
 namespace ranpool::live {
@@ -37,6 +38,8 @@ struct NodeSetup {
   /// For the parts of a server, which have no `make`.
   std::function<node::Host&(int)> part = {};
   std::function<void()> hurry = {};
+  /// A site's own, or all of the pool's.
+  std::span<node::CarrierCounters> carriers = {};
 };
 
 /// A node with its own clock, history and counters. Times in and out are the timebase's. Only the thread that
@@ -96,6 +99,9 @@ class HostedNode final : public node::Host {
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }
+  node::CarrierCounters* carrier_counters(CarrierId carrier) override {
+    return setup_.carriers.empty() ? nullptr : &setup_.carriers[carrier % setup_.carriers.size()];
+  }
   node::Duty& duty(NodeId node) override { return setup_.duty(node); }
   node::KnownMap& known_map() override { return *setup_.known_map; }
   node::Turns& turns() override { return *setup_.turns; }

@@ -16,6 +16,8 @@
 /// The seam between the protocol and its two runtimes: real sockets and threads, and the simulator.
 namespace ranpool::node {
 
+class CarrierCounters;
+
 /// A datagram that is addressed to this node and passed its keyed check.
 struct Datagram {
   Envelope envelope;
@@ -67,6 +69,8 @@ class Host {
 
   virtual history::Recorder& history() = 0;
   virtual Counters& counters() = 0;
+  /// For a site's own carriers, or any at an upper node. Null where nobody would read them.
+  virtual CarrierCounters* carrier_counters(CarrierId /*carrier*/) { return nullptr; }
   /// By the newest pool map that this process has. It outlives the node.
   virtual Duty& duty(NodeId node) = 0;
   /// This process's, and forgotten with it. It outlives the node.

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/arena.h"
+#include "ops/carrier_metrics.h"
 #include "protocol/fingerprint.h"
 
 namespace ranpool::ops {
@@ -149,6 +150,7 @@ class MetricsServer::Collector {
       }
     }
     families.push_back(latency(nodes_));
+    add_carrier_metrics(nodes_, families);
     families.push_back(memory());
     families.push_back(flags("ranpool_build_info", "1, with the program's release and protocol version"));
     for (const Watched& node : nodes_) {

@@ -38,4 +38,15 @@ void count_held_back(node::Counters& counters, const Outcome& outcome) {
   counters.add(Counter::refused_for_plan_limit);
 }
 
+void count_for_carrier(node::CarrierCounters& counters, const phy::Pusch& pusch, End end) {
+  using enum node::CarrierCounters::Count;
+  counters.add(kUplinkPrbs, pusch.pdu.rb_size);
+  if (end > End::kFailed) {
+    counters.add(end == End::kRefused ? kRefusedPrbs : kMissedPrbs, pusch.pdu.rb_size);
+  } else if (pusch.transmission == 0) {
+    counters.add(kFirstTries);
+    if (end == End::kFailed) counters.add(kFirstTryFailures);
+  }
+}
+
 }  // namespace ranpool::ru

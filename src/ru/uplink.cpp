@@ -1,6 +1,7 @@
 #include "ru/uplink.h"
 
 #include "protocol/refusal_counters.h"
+#include "ru/outcome_counts.h"
 
 namespace ranpool::ru {
 
@@ -213,6 +214,8 @@ void Uplink::end(Attempt& attempt, End how, Nanos when) {
   attempt.outcome.end = how;
   attempt.outcome.t = when;
   failing_.on_outcome(attempt.block.pusch.carrier, how);
+  if (auto* counters = context_.host.carrier_counters(attempt.block.pusch.carrier))
+    count_for_carrier(*counters, attempt.block.pusch, how);
   mac_.on_outcome(attempt.block, attempt.outcome);
 }
 

@@ -1,5 +1,7 @@
 #include "upper/blank_slots.h"
 
+#include "node/carrier_counters.h"
+
 namespace ranpool::upper {
 namespace {
 
@@ -64,7 +66,10 @@ void BlankSlots::tell(const Aired& blank, bool is_certain) {
   for (int eaxc = 0; eaxc < count; ++eaxc) {
     if ((blank.carriers >> eaxc & 1) == 0) continue;
     context_.count(node::Counter::downlink_blank);
-    if (is_wanted_) application_.downlink_blank(outbox_.to().index() * count + eaxc, blank.slot, is_certain);
+    const CarrierId carrier = outbox_.to().index() * count + eaxc;
+    if (auto* counters = context_.host.carrier_counters(carrier))
+      counters->add(node::CarrierCounters::kDownlinkBlank);
+    if (is_wanted_) application_.downlink_blank(carrier, blank.slot, is_certain);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "upper/endpoint.h"
 
 #include "base/slot_ring.h"
+#include "node/carrier_counters.h"
 #include "protocol/clock_check.h"
 #include "upper/submission.h"
 #include "upper/submission_limit.h"
@@ -236,9 +237,22 @@ class Endpoint final : public node::Node {
     for (Seat* seat : in_turn_) submit(*seat, slot);
   }
 
+  void count_for_carrier(CarrierId carrier, std::span<const DownlinkBlock> blocks, bool is_rejected) {
+    using enum node::CarrierCounters::Count;
+    node::CarrierCounters* counters = context_.host.carrier_counters(carrier);
+    if (counters == nullptr) return;
+    counters->add(kDownlinkSlots);
+    if (is_rejected) return counters->add(kDownlinkBlank);
+    for (const DownlinkBlock& block : blocks) {
+      counters->add(kDownlinkPrbs, block.pdsch != nullptr ? block.pdsch->pdu.rb_bitmap.count() : block.prbs);
+      counters->add(kDownlinkBytes, std::ssize(block.bytes));
+    }
+  }
+
   Bytes pack(CarrierId carrier, Slot slot, SubmissionWriter& writer) {
-    const auto [bytes, fault] =
-        writer.write(context_.settings, carrier, slot, application_.downlink(carrier, slot));
+    const std::span<const DownlinkBlock> blocks = application_.downlink(carrier, slot);
+    const auto [bytes, fault] = writer.write(context_.settings, carrier, slot, blocks);
+    if (!blocks.empty()) count_for_carrier(carrier, blocks, !fault.empty());
     if (!fault.empty()) {
       context_.count(Counter::downlink_rejected);
       context_.count(Counter::downlink_blank);

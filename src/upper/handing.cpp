@@ -1,5 +1,6 @@
 #include "upper/handing.h"
 
+#include "node/carrier_counters.h"
 #include "protocol/block_check.h"
 
 namespace ranpool::upper {
@@ -34,6 +35,10 @@ void Handing::deliver(const Copy& copy, bool is_marked) {
   }
   context_.count(Counter::delivered);
   context_.count(Counter::delivered_bytes, std::ssize(copy.bytes));
+  if (auto* counters = context_.host.carrier_counters(context_.settings.carrier_of(copy.id.user))) {
+    counters->add(node::CarrierCounters::kDeliveredBytes, std::ssize(copy.bytes));
+    counters->add_snr(copy.snr.db());
+  }
   unsynced_.push_back({calls_.last(), copy.id, copy.holders, copy.id.seq + 1});
 }
 

@@ -409,6 +409,30 @@ TEST_F(Cells, UtilisationIsOfItsOwnDirectionsPrbsAndIsPlayedSiteBySite) {
   EXPECT_NEAR(5 * sites[1]["offered_load"].get<double>(), 0.3, 0.05);
 }
 
+TEST_F(Cells, AreReportedEachByItsName) {
+  const Scenario scenario = load(
+      "site,cell,prbs,ul_prb_util,dl_prb_util\nHill,north,106,30%,10%\nHill,\"<b>\"\"s\"\"\",51,0,0\nVale,"
+      "north,106,30%,40%\n",
+      {"carrier.tdd=DDDSU", "duration_s=0.5", "traffic={small_share: 1, snr_db: [15, 15]}",
+       "events=[{at_s: 0, do: fade, sites: 1, db: 3}]"});
+  const Report report = sim::Simulator(parse_scenario(to_yaml(scenario))).check();
+  const auto& cells = report.json["by_carrier"];
+  ASSERT_EQ(cells.size(), 3);
+  EXPECT_EQ(cells[1]["cell"], "<b>\"s\"");
+  EXPECT_TRUE(cells[1]["snr_db"].is_null());
+  EXPECT_EQ(cells[2]["site"], "Vale");
+  const auto of = [&](int cell, const char* key) { return cells[cell].at(key).get<double>(); };
+  EXPECT_NEAR(of(0, "ul_prb_util"), 0.3, 0.03);
+  EXPECT_NEAR(of(2, "dl_prb_util"), 0.4, 0.03);
+  EXPECT_NEAR(of(0, "snr_db"), 15, 1);
+  EXPECT_NEAR(of(2, "snr_db"), 12, 1);
+  EXPECT_GT(of(2, "first_try_bler"), 3 * of(0, "first_try_bler"));
+  EXPECT_NEAR(of(0, "downlink_mbps") + of(2, "downlink_mbps"),
+              report.json["downlink"]["aired_mbps"].get<double>(), 1e-6);
+  EXPECT_NEAR(of(0, "uplink_mbps") + of(2, "uplink_mbps"),
+              report.json["uplink"]["delivered_mbps"].get<double>(), 0.2);
+}
+
 TEST_F(Cells, NoCarrierGetsMorePrbsThanItHasAndOnlyTheFarSiteWaitsForItsFibre) {
   const std::string surge = "events=[{at_s: 0, do: surge, uplink_load: 1, downlink_load: 1}]";
   const TempDir out;

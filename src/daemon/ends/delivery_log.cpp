@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "history/digest.h"
+#include "protocol/messages.h"
 #include "upper/lines.h"
 
 namespace ranpool::daemon {
@@ -119,7 +120,10 @@ void DeliveryLog::deliver(const upper::Block& block, bool in_doubt, const upper:
   const history::LedgerDigest ledger = apply(entry, now);
   passed(block.user) = block.seq + 1;
   ++log_.edit(totals_.delivered);
-  log_.commit(history::Deliver{block.user, block.seq, history::digest(block.bytes), now, in_doubt, ledger});
+  const auto snr =
+      static_cast<std::uint8_t>(protocol::Snr::of(block.snr_db).halves - protocol::Snr::kUnknown);
+  log_.commit(
+      history::Deliver{block.user, block.seq, history::digest(block.bytes), now, in_doubt, ledger, snr});
   totals_.published.store(totals_.delivered, std::memory_order_release);
 }
 

@@ -75,7 +75,11 @@ std::size_t ring_bytes(const protocol::Settings& settings, double time_scale, No
 
 std::vector<Need> own_needs(const protocol::Settings& settings, double time_scale, NodeId node,
                             std::size_t surviving_bytes) {
+  const int carriers = node.kind() == NodeKind::kSite    ? settings.carriers_per_site
+                       : node.kind() == NodeKind::kUpper ? settings.carriers()
+                                                         : 0;
   return {{node, Part::kCounters, sizeof(node::Counters)},
+          {node, Part::kCarrierCounters, carriers * sizeof(node::CarrierCounters)},
           {node, Part::kRing, ring_bytes(settings, time_scale, node.kind())},
           {node, Part::kSurviving, surviving_bytes}};
 }
@@ -117,6 +121,12 @@ Nanos NodeMemory::air_time(NodeId node, const live::Timebase& timebase) const {
 
 node::Counters& NodeMemory::counters(NodeId node) const {
   return *reinterpret_cast<node::Counters*>(part(node, Part::kCounters).data());
+}
+
+std::span<node::CarrierCounters> NodeMemory::carrier_counters(NodeId node) const {
+  const MutableBytes bytes = part(node, Part::kCarrierCounters);
+  return {reinterpret_cast<node::CarrierCounters*>(bytes.data()),
+          bytes.size() / sizeof(node::CarrierCounters)};
 }
 
 MutableBytes NodeMemory::part(NodeId node, Part which) const {

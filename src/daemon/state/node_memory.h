@@ -6,6 +6,7 @@
 #include "daemon/state/part_table.h"
 #include "history/ring.h"
 #include "node/air_clock.h"
+#include "node/carrier_counters.h"
 #include "node/counters.h"
 #include "node/duty.h"
 #include "protocol/settings.h"
@@ -58,6 +59,8 @@ class NodeMemory {
   /// By the node's clock, or while that is unset by its host's.
   Nanos air_time(NodeId node, const live::Timebase& timebase) const;
   node::Counters& counters(NodeId node) const;
+  /// Of a site's own carriers, or at an upper node of all.
+  std::span<node::CarrierCounters> carrier_counters(NodeId node) const;
   history::Ring ring(NodeId node) const { return history::Ring(part(node, Part::kRing)); }
   MutableBytes surviving(NodeId node) const { return part(node, Part::kSurviving); }
   MutableBytes part(NodeId node, Part which) const;

@@ -30,6 +30,7 @@ enum class Part : std::uint32_t {
   kCounterNames,  ///< in the order of their values, so that a release may add and remove counters
   kRing,
   kSurviving,
+  kCarrierCounters,
   kFirstOfAnyOther = 100
 };
 

@@ -86,6 +86,11 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
   const BlockId id{deliver.user, deliver.seq};
   const auto broke = [&](std::string_view what) { ledger_.report(Rule::kOneOutcome, deliver.t, id, what); };
   if (!uppers_.contains(node)) return broke("delivered at an upper node that does not serve its site");
+  if (deliver.snr != 0) {
+    CarrierFindings& carrier = findings_.carriers[run_.settings.carrier_of(deliver.user)];
+    carrier.snr_db_sum += deliver.snr_db();
+    ++carrier.snr_blocks;
+  }
   User& user = user_at(id, deliver.t);
   begin_call(user, deliver.ledger);
   if (const std::string_view when = step(user, id, id.seq + 1, deliver.ledger); !when.empty())

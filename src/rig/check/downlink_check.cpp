@@ -69,6 +69,7 @@ bool DownlinkCheck::may_have_lost_submission(Slot slot) const {
 std::vector<Slot> DownlinkCheck::finish() {
   if (!submission_.empty()) finish_submission();
   findings_.submitted_prbs += submitted_prbs_;
+  findings_.carriers[carrier_].downlink_prbs = submitted_prbs_;
   run_.count_load(findings_, Direction::kDownlink, carrier_, submitted_prbs_);
   Sums sums;
   sums[Sums::kDownlinkSlots] = 1;

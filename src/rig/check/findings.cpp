@@ -88,6 +88,7 @@ void Findings::merge(const Findings& other) {
   submitted_prbs += other.submitted_prbs;
   merge_each(timeline, other.timeline);
   merge_each(sites, other.sites);
+  merge_each(carriers, other.carriers);
   merge_each(surges, other.surges);
   merge_each(bystanders, other.bystanders);
   before_surges.merge(other.before_surges);

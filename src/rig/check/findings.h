@@ -183,6 +183,21 @@ struct LossySlots {
   }
 };
 
+struct CarrierFindings {
+  Sums sums;  ///< without the drain
+  std::uint64_t downlink_prbs = 0;
+  /// Of delivered blocks. Halves add up exactly, in any order.
+  double snr_db_sum = 0;
+  std::uint64_t snr_blocks = 0;
+
+  void merge(const CarrierFindings& other) {
+    sums.merge(other.sums);
+    downlink_prbs += other.downlink_prbs;
+    snr_db_sum += other.snr_db_sum;
+    snr_blocks += other.snr_blocks;
+  }
+};
+
 struct Findings {
   std::array<Violations, kRuleNames.size()> violations;
   LossFindings loss;
@@ -206,6 +221,7 @@ struct Findings {
 
   std::vector<Sums> timeline;  ///< by RunContext::bin_of; the last is the drain
   std::vector<Sums> sites;
+  std::vector<CarrierFindings> carriers;
   std::vector<Sums> surges;
   std::vector<Sums> bystanders;         ///< by surge
   std::vector<Sums> outage_bystanders;  ///< by RunContext::outages

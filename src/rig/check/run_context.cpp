@@ -88,6 +88,7 @@ Findings RunContext::no_findings() const {
   Findings findings;
   findings.timeline.resize(bins() + 1);
   findings.sites.resize(settings.sites);
+  findings.carriers.resize(settings.carriers());
   findings.surges.resize(surges.size());
   findings.lossy_in_surges.resize(surges.size());
   findings.bystanders.resize(surges.size());
@@ -194,6 +195,7 @@ void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const S
   const Nanos time = std::max<Nanos>(slot_start(slot), 0);
   findings.timeline[bin_of(slot)].merge(sums);
   findings.sites[settings.site_of_carrier(carrier)].merge(sums);
+  if (time < scenario.duration) findings.carriers[carrier].sums.merge(sums);
   for (std::size_t i = 0; i < outages.size(); ++i) {
     const Fault& outage = outages[i];
     if (outage.start <= time && time < outage.end &&

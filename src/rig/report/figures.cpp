@@ -317,7 +317,7 @@ void withdraw_findings(Json& json) {
   for (Json& promise : json["promises"]) promise = nullptr;
   for (const char* key : {"loss", "payload_mbps_per_core", "rig_limited", "held", "not_carried",
                           "lateness_excused", "uplink", "downlink", "failovers", "surges", "outages", "sites",
-                          "users", "power_cuts", "violations", "stuck_users"})
+                          "by_carrier", "users", "power_cuts", "violations", "stuck_users"})
     json.at(key) = nullptr;
   for (const char* key : {"copies_unverified", "deliveries_unverified", "slots_unverified"})
     json["history"].at(key) = nullptr;
@@ -461,6 +461,7 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"surges", surges},
       {"outages", outages},
       {"sites", site_figures(run, findings)},
+      {"by_carrier", carrier_figures(run, findings)},
       {"users",
        {{"places", run.settings.users()},
         {"ended", findings.users_ended},

@@ -13,6 +13,9 @@ inline constexpr double kLeastLoadPlayed = 0.95;
 /// Judges the findings, and fills in all of a Report but its charts.
 Report judge(const RunContext& run, const Findings& findings);
 
+/// The report's `by_carrier`.
+Report::Json carrier_figures(const RunContext& run, const Findings& findings);
+
 /// The series that report.html draws.
 Report::Json chart_data(const RunContext& run, const Findings& findings);
 

@@ -5,20 +5,10 @@
 #include "rig/scenario/carrier_mix.h"
 #include "rig/sizing/dry_run.h"
 #include "server/admission/admission_policy.h"
+#include "server/admission/dealer.h"
 
 namespace ranpool::rig::sizing {
 namespace {
-
-void add_report(protocol::LinkReport& sum, const protocol::LinkReport& more) {
-  for (const auto level : {&protocol::LinkReport::spare, &protocol::LinkReport::overdue,
-                           &protocol::LinkReport::conforming, &protocol::LinkReport::excess})
-    sum.*level = server::on_wire(std::int64_t{sum.*level} + more.*level);
-  sum.news.link_time = server::on_wire(std::int64_t{sum.news.link_time} + more.news.link_time);
-  sum.news.pressure = server::signed_on_wire(std::int64_t{sum.news.pressure} + more.news.pressure);
-  for (const auto most :
-       {&protocol::LinkNews::stretch, &protocol::LinkNews::needed, &protocol::LinkNews::barred})
-    sum.news.*most = std::max(sum.news.*most, more.news.*most);
-}
 
 /// Each server's admission as one shard, which is asked for bytes and no work. A refused uplink block comes
 /// again, so a burst leaves a queue behind it.
@@ -99,7 +89,8 @@ class Links {
                            .index = static_cast<std::uint16_t>(requests_.size()),
                            .waited = entry.waited});
     }
-    server::Posting posting{.direction = direction, .place = place, .message_bytes = 0};
+    server::Posting posting{
+        .direction = direction, .place = place, .message_bytes = server::kDownlinkBytesPerSite};
     if (direction == Direction::kUplink) {
       posting.message_bytes =
           copies * (protocol::kUplinkBytesPerSite + protocol::kMessageBytesPerBlock * sum.blocks);
@@ -140,7 +131,7 @@ class Links {
     };
     for (const auto& [which, reports] : tables) {
       protocol::LinkReport sum;
-      for (const auto& [id, report] : reports) add_report(sum, report);
+      for (const auto& [id, report] : reports) server::add_report(sum, report);
       const std::int64_t given = std::min<std::int64_t>(sum.spare, wants(sum));
       for (const auto& [id, report] : reports) {
         const std::int64_t bytes = given * wants(report) / std::max<std::int64_t>(wants(sum), 1) +

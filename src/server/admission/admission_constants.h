@@ -15,6 +15,8 @@ inline constexpr double kCoreUse = 0.94;
 inline constexpr double kLinkUse = 0.98;
 /// The part of that which the downlink uses, since a slot that is encoded late runs into the next.
 inline constexpr double kDownlinkUse = 0.9;
+/// Room kept on the link for a site's grants, verdicts and echoes.
+inline constexpr std::int64_t kDownlinkBytesPerSite = 1200;
 
 /// A block that has been refused this often is overdue.
 inline constexpr int kOverdue = 8;

@@ -89,6 +89,19 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
   return true;
 }
 
+void add_report(LinkReport& sum, const LinkReport& report) {
+  sum.overdue += report.overdue;
+  sum.spare = on_wire(std::int64_t{sum.spare} + report.spare);
+  sum.conforming = on_wire(std::int64_t{sum.conforming} + report.conforming);
+  sum.excess = on_wire(std::int64_t{sum.excess} + report.excess);
+  sum.news = {on_wire(std::int64_t{sum.news.arrived} + report.news.arrived),
+              on_wire(std::int64_t{sum.news.link_time} + report.news.link_time),
+              signed_on_wire(std::int64_t{sum.news.pressure} + report.news.pressure),
+              std::max(sum.news.stretch, report.news.stretch),
+              std::max(sum.news.needed, report.news.needed),
+              std::max(sum.news.barred, report.news.barred)};
+}
+
 void Dealer::close(Table& table, int tier) {
   table.in_time = table.children.size();
   // Each child is as likely as any other to be served first.
@@ -99,16 +112,7 @@ void Dealer::close(Table& table, int tier) {
     LinkReport& report = child.report;
     if (sum.overdue > 0)
       report.conforming = on_wire(std::int64_t{report.conforming} + std::exchange(report.overdue, 0));
-    sum.overdue += report.overdue;
-    sum.spare = on_wire(std::int64_t{sum.spare} + report.spare);
-    sum.conforming = on_wire(std::int64_t{sum.conforming} + report.conforming);
-    sum.excess = on_wire(std::int64_t{sum.excess} + report.excess);
-    sum.news = {on_wire(std::int64_t{sum.news.arrived} + report.news.arrived),
-                on_wire(std::int64_t{sum.news.link_time} + report.news.link_time),
-                signed_on_wire(std::int64_t{sum.news.pressure} + report.news.pressure),
-                std::max(sum.news.stretch, report.news.stretch),
-                std::max(sum.news.needed, report.news.needed),
-                std::max(sum.news.barred, report.news.barred)};
+    add_report(sum, report);
   }
   table.news = sum.news;
   if (sum.tier == tiers_.size()) {

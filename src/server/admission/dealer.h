@@ -10,6 +10,8 @@
 
 namespace ranpool::server {
 
+void add_report(protocol::LinkReport& sum, const protocol::LinkReport& report);
+
 /// This server's part in dealing out one direction's spare link bytes, each slot.
 ///
 /// A dealer hands down only what was given up to it, and a server that reports has given its spare bytes up

@@ -10,8 +10,6 @@ namespace {
 
 using node::Counter;
 
-// Room kept on the link for a site's grants, verdicts and echoes.
-constexpr std::int64_t kMessageBytesPerSite = 1200;
 constexpr std::size_t kSmallBlocksBytes = 1024;
 // Less work than this is not worth handing to several cores.
 constexpr Nanos kWorthSplitting = micros(25);
@@ -87,7 +85,7 @@ void Downlink::request(OpenSlot& slot) {
   if (std::exchange(slot.taken, true)) return;
   Posting posting{.direction = Direction::kDownlink,
                   .place = Parts::place(*slot.site, slot.slot, slot.partner)};
-  if (slot.has_share) posting.message_bytes = kMessageBytesPerSite;
+  if (slot.has_share) posting.message_bytes = kDownlinkBytesPerSite;
   std::array<Request, protocol::Settings::kMaxCarriersPerSite> requests;
   std::size_t count = 0;
   for (std::size_t eaxc = 0; eaxc < slot.carriers.size(); ++eaxc) {

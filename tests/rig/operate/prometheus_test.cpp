@@ -64,6 +64,16 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
     EXPECT_EQ(total(name + "_total"), report["counters"][name].get<double>()) << name;
   }
   EXPECT_EQ(total("single_copy_blocks"), 0);
+  for (const std::string name : {"delivered_bytes", "downlink_blank"})
+    EXPECT_EQ(total("carrier_" + name + "_total"), report["counters"][name].get<double>()) << name;
+  for (const nlohmann::json& cell : report["by_carrier"]) {
+    const std::string labels = "{site=" + cell["site"].dump() + ",cell=" + cell["cell"].dump() + "}";
+    const double prbs = total("carrier_downlink_prbs_per_second" + labels).value_or(0) *
+                        report["duration_s"].get<double>() * test::kOnTimeScale;
+    EXPECT_NEAR(total("carrier_downlink_prbs_total" + labels).value_or(0) / prbs,
+                cell["dl_prb_util"].get<double>(), 1e-6)
+        << labels;
+  }
   EXPECT_THAT(text("out/ranpool.log"), testing::HasSubstr("attempts missed"));
 
   // The dashboard and the rules ask only for what exists, and in a way that Prometheus takes.

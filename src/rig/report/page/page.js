@@ -4,7 +4,7 @@
 const { runs, figures } = JSON.parse(document.getElementById("data").textContent);
 const comparing = runs.length > 1;
 const FAILOVERS_SHOWN = 4;
-const SITES_SHOWN = 8;
+const ROWS_SHOWN = 8;
 
 function add(parent, tag, className = "", text = "") {
   return parent.appendChild(Object.assign(document.createElement(tag), { className, textContent: text }));
@@ -135,6 +135,14 @@ function addSurges() {
   }
 }
 
+function addLongTable(card, heading, rows) {
+  addTable(card, heading, rows.slice(0, ROWS_SHOWN));
+  if (rows.length <= ROWS_SHOWN) return;
+  const more = add(card, "details");
+  add(more, "summary", "", `${rows.length - ROWS_SHOWN} more`);
+  addTable(more, heading, rows.slice(ROWS_SHOWN));
+}
+
 // The worst served come first.
 function addSites() {
   const grid = section("Sites");
@@ -146,12 +154,36 @@ function addSites() {
     const rows = sites.map((s) => [s.name, s.carriers, load(s), `${s.acked_mbps.toFixed(1)} Mbit/s`,
       percent(s.on_time_share), percent(s.refused_prb_share), percent(s.downlink_blank_share)]);
     const heading = ["Site", "Carriers", "Uplink PRBs used", "Acknowledged", "On time", "PRBs refused", "Downlink blank"];
-    const card = add(grid, "section", comparing ? "card" : "card wide");
-    addTable(card, heading, rows.splice(0, SITES_SHOWN));
-    if (rows.length === 0) continue;
-    const more = add(card, "details");
-    add(more, "summary", "", `${rows.length} more`);
-    addTable(more, heading, rows);
+    addLongTable(add(grid, "section", comparing ? "card" : "card wide"), heading, rows);
+  }
+}
+
+// Reports of earlier releases have none.
+function addCells() {
+  const withCells = runs.filter((run) => run.report.by_carrier);
+  if (withCells.length === 0) return;
+  const grid = section("Cells");
+  const missed = (c) => c.missed / (c.attempts || 1);
+  const trouble = (c) => missed(c) + c.refused_prb_share + c.downlink_blank_share + c.first_try_bler;
+  const rough = (share) => `${+(100 * share).toPrecision(2)}%`;
+  const heading = ["Site", "Cell", "Uplink PRBs used", "SNR, dB", "First tries failed", "PRBs refused", "Attempts missed",
+    "Uplink Mbit/s", "Downlink PRBs used", "Slots blank", "Downlink Mbit/s"];
+  for (const { name, report } of withCells) {
+    const rows = [...report.by_carrier].sort((a, b) => trouble(b) - trouble(a)).map((c) => [c.site, c.cell,
+      rough(c.ul_prb_util), c.snr_db?.toFixed(1) ?? "not known", rough(c.first_try_bler), rough(c.refused_prb_share),
+      rough(missed(c)), c.uplink_mbps.toFixed(1), rough(c.dl_prb_util), rough(c.downlink_blank_share), c.downlink_mbps.toFixed(1)]);
+    const card = add(grid, "section", "card wide cells");
+    if (comparing) add(card, "span", "run-name", name);
+    add(card, "p", "note", "Those that lose the most to errors, refusals, misses and blank slots come first.");
+    const filter = Object.assign(add(card, "input"), { type: "search", placeholder: "Find a site or cell", ariaLabel: "Find a site or cell" });
+    const found = add(card, "div");
+    const show = () => {
+      const wanted = filter.value.trim().toLowerCase();
+      found.replaceChildren();
+      addLongTable(found, heading, rows.filter(([site, cell]) => `${site} ${cell}`.toLowerCase().includes(wanted)));
+    };
+    filter.addEventListener("input", show);
+    show();
   }
 }
 
@@ -187,6 +219,7 @@ if (runs.every((run) => isComplete(run.report))) {
   addSurges();
   addFailovers();
   addSites();
+  addCells();
 }
 addFigures();
 document.body.dataset.charts = Object.keys(Chart.instances).length;
