@@ -66,6 +66,8 @@ void PathProbe::send_round() {
     return std::exchange(rest, rest.subspan(size)).first(size);
   };
   send_probe(Kind::kFull, envelope, faults, next_bytes(options_.full_bytes));
+  // In a train it would pass a virtual link of any MTU.
+  port_->flush();
   for (std::size_t part = 0; part < parts_of(options_.full_bytes); ++part)
     send_probe(Kind::kPart, envelope, faults, next_bytes(kPartBytes));
   if (options_.multicast && to_server && options_.self.kind() != NodeKind::kServer) {

@@ -24,8 +24,8 @@ std::optional<T> control_value(msghdr header, int level, int type) {
 Receiver::Receiver(const Socket& socket) : socket_(socket.number()) {
   for (int i = 0; i < kBatch; ++i) {
     msghdr& header = headers_[i].msg_hdr;
-    header.msg_iov = vectors_[i].data();
-    header.msg_iovlen = vectors_[i].size();
+    header.msg_iov = &vectors_[i];
+    header.msg_iovlen = 1;
     header.msg_control = &controls_[i];
   }
 }

@@ -2,10 +2,10 @@
 
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <array>
 
 #include "live/socket.h"
+#include "live/trains.h"
 
 namespace ranpool::live {
 
@@ -21,22 +21,16 @@ class Receiver {
   Receiver& operator=(const Receiver&) = delete;
 
   /// Every index that `receive` may fill needs one.
-  void set_buffer(int index, std::uint8_t* buffer, std::size_t bytes = kBufferBytes) {
-    vectors_[index][0] = {buffer, bytes};
-  }
-  /// Where the rest of a packet goes that is longer than its buffer.
-  void set_overflow(int index, MutableBytes memory) { vectors_[index][1] = {memory.data(), memory.size()}; }
+  void set_buffer(int index, std::uint8_t* buffer) { vectors_[index] = {buffer, kBufferBytes}; }
   /// Returns how many packets there were, without waiting.
   int receive(int most = kBatch);
 
   std::size_t size(int index) const { return headers_[index].msg_len; }
-  /// As much of it as its buffer holds.
-  Bytes packet(int index) const {
-    const iovec& buffer = vectors_[index][0];
-    return {static_cast<const std::uint8_t*>(buffer.iov_base), std::min(size(index), buffer.iov_len)};
+  /// Calls `visit(Bytes)` for the packet, or for each of a train. Once only, since it takes padding off in place.
+  template <typename Visit>
+  void unpack(int index, Visit visit) {
+    for_each_packet({static_cast<std::uint8_t*>(vectors_[index].iov_base), size(index)}, segment_bytes(index), visit);
   }
-  /// If the packet is a train, the size of each segment but the last. Otherwise its own size.
-  std::size_t segment_bytes(int index) const;
   /// When the kernel got it.
   WallNanos arrival(int index) const;
 
@@ -45,11 +39,14 @@ class Receiver {
     std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
   };
 
+  /// If the packet is a train, the size of each segment but the last. Otherwise its own size.
+  std::size_t segment_bytes(int index) const;
+
   int socket_;
   WallNanos received_at_ = 0;
   int count_ = kBatch;
   std::array<mmsghdr, kBatch> headers_{};
-  std::array<std::array<iovec, 2>, kBatch> vectors_{};
+  std::array<iovec, kBatch> vectors_{};
   std::array<Control, kBatch> controls_{};
 };
 

@@ -7,7 +7,13 @@
 #include <cstring>
 #include <system_error>
 
+#include "live/trains.h"
+
 namespace ranpool::live {
+namespace {
+constexpr std::size_t kSenderOffset = 4;
+constexpr std::size_t kMostPartsPerSegment = 3;
+}  // namespace
 
 Sender::Sender(const Socket& listening, const Routes& routes, node::Counters& counters)
     : host_{.host = listening.address().host},
@@ -29,6 +35,7 @@ Sender::Packet& Sender::start(Packet::Kind kind, const sockaddr_in& address, std
   packet.shard = shard;
   packet.count = 0;
   packet.bytes = 0;
+  packet.datagrams = 0;
   return packet;
 }
 
@@ -42,7 +49,32 @@ void Sender::add(Routes::Destination destination, Bytes datagram) {
 
 void Sender::add(const sockaddr_in& address, Bytes datagram) {
   if (datagram.size() > routes_->packet_bytes()) return add_pieces(address, datagram);
-  start(Packet::Kind::kPlain, address, datagram[node::kShardOffset]).append(datagram);
+  const Bytes padding = padding_for(datagram, routes_->packet_bytes());
+  Packet& packet = couple(address, datagram);
+  ++packet.datagrams;
+  if (padding.empty()) return packet.append(datagram);
+  for (const Bytes part : {Bytes(kPaddedStart), datagram.subspan(1), padding}) packet.append(part);
+}
+
+Sender::Packet& Sender::couple(const sockaddr_in& address, Bytes datagram) {
+  const std::uint8_t shard = datagram[node::kShardOffset];
+  NodeId from;
+  WireReader(datagram.subspan(kSenderOffset)).get(from);
+  const auto waiting = std::span(packets_).first(count_);
+  const auto last = std::find_if(waiting.rbegin(), waiting.rend(), [&](const Packet& packet) {
+    return Address::of(packet.address) == Address::of(address) &&
+           (packet.shard == shard || packet.kind == Packet::Kind::kBundle);
+  });
+  const std::size_t full = routes_->packet_bytes();
+  if (sends_trains_ && last != waiting.rend() && last->kind != Packet::Kind::kBundle && last->from == from &&
+      last->bytes % full == 0 && last->bytes + full <= std::min(kMaxPacketBytes, kMaxSegments * full) &&
+      last->count + kMostPartsPerSegment <= kMaxBundled) {
+    last->kind = Packet::Kind::kTrain;
+    return *last;
+  }
+  Packet& packet = start(Packet::Kind::kPlain, address, shard);
+  packet.from = from;
+  return packet;
 }
 
 void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
@@ -57,24 +89,17 @@ void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
   }
   WireWriter(&packet->header[4 + 2 * packet->count]).put(static_cast<std::uint16_t>(datagram.size()));
   packet->append(datagram);
+  ++packet->datagrams;
 }
 
 void Sender::add_pieces(const sockaddr_in& address, Bytes datagram) {
-  Packet* train = nullptr;
   const auto add_piece = [&](const PieceHeader& header, Bytes part) {
-    if (train == nullptr || !sends_trains_ || train->count == 2 * kMaxSegments ||
-        train->bytes + header.size() + part.size() > kMaxPacketBytes) {
-      train = &start(Packet::Kind::kPlain, address, datagram[node::kShardOffset]);
-    } else {
-      train->kind = Packet::Kind::kTrain;
-    }
-    train->append(train->piece_headers[train->count / 2] = header);
-    train->append(part);
+    Packet& train = couple(address, datagram);
+    train.append(train.piece_headers[train.bytes / routes_->packet_bytes()] = header);
+    train.append(part);
   };
   for_each_piece(datagram, routes_->packet_bytes(), add_piece);
   if (datagram.size() <= node::kMaxBatchBytes) return;
-  // Only the last piece of a train may be short.
-  train = nullptr;
   parity_.for_each_piece(datagram, routes_->packet_bytes(), add_piece);
   // The next long datagram's parity takes this one's memory.
   flush();
@@ -97,7 +122,7 @@ void Sender::describe(Packet& packet, msghdr& header) {
 }
 
 void Sender::lose(const Packet& packet, int error) {
-  counters_->add_unsent(packet.kind == Packet::Kind::kBundle ? static_cast<int>(packet.count) : 1, error);
+  counters_->add_unsent(std::max(packet.datagrams, 1), error);
 }
 
 void Sender::send(std::uint8_t flow, std::span<Packet* const> packets) {
@@ -128,11 +153,10 @@ void Sender::send(std::uint8_t flow, std::span<Packet* const> packets) {
 }
 
 void Sender::send_uncoupled(const Socket& socket, Packet& train) {
-  for (std::size_t part = 1; part < train.count; part += 2) {
-    const msghdr piece{.msg_name = &train.address,
-                       .msg_namelen = sizeof(sockaddr_in),
-                       .msg_iov = &train.parts[part],
-                       .msg_iovlen = 2};
+  for (std::size_t part = 1; part <= train.count;) {
+    msghdr piece{.msg_name = &train.address, .msg_namelen = sizeof(sockaddr_in), .msg_iov = &train.parts[part]};
+    for (std::size_t bytes = 0; bytes < routes_->packet_bytes() && part <= train.count; ++piece.msg_iovlen)
+      bytes += train.parts[part++].iov_len;
     if (sendmsg(socket.number(), &piece, MSG_DONTWAIT) < 0) return lose(train, errno);
   }
 }

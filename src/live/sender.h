@@ -19,7 +19,7 @@ namespace ranpool::live {
 /// Each shard's datagrams leave from a port of their own. The receiver's card or kernel joins packets of one
 /// flow (GRO) before its filter picks a shard by the first, so a flow must never be for two shards.
 ///
-/// The pieces of one long datagram are handed over as a train (UDP GSO), which the kernel or the NIC cuts up.
+/// One node's full packets for one shard are handed over as a train. See trains.h.
 class Sender {
  public:
   /// It sends from the host of `listening`, but by sockets of its own, whose cache lines it shares neither
@@ -49,6 +49,8 @@ class Sender {
     Routes::Destination destination = 0;  ///< of a bundle
     std::uint8_t shard = 0;
     Packet* older = nullptr;  ///< the bundle before it for this destination
+    NodeId from;  ///< of a train. No card would join the packets of two senders, so the switch must not
+    int datagrams = 0;  ///< whole ones
     std::size_t count = 0;
     std::size_t bytes = 0;
     std::array<iovec, 1 + kMaxBundled> parts{};  ///< the first is for a bundle's header
@@ -60,6 +62,8 @@ class Sender {
   };
 
   Packet& start(Packet::Kind kind, const sockaddr_in& address, std::uint8_t shard);
+  /// For one more packet of this datagram: the train that can take it, or else a new one.
+  Packet& couple(const sockaddr_in& address, Bytes datagram);
   void add_to_bundle(Routes::Destination destination, Bytes datagram);
   void add_pieces(const sockaddr_in& address, Bytes datagram);
   void describe(Packet& packet, msghdr& header);

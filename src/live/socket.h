@@ -58,7 +58,7 @@ class Socket {
   /// Packets that found the receive buffer full.
   std::uint64_t overflows() const;
 
-  /// From now on a train of equal segments may come as one packet. See Receiver::segment_bytes.
+  /// From now on a train of equal segments may come as one packet. See Receiver::unpack.
   void accept_trains() const;
 
   /// For all that it sends.

@@ -8,9 +8,8 @@ namespace ranpool::live {
 /// Receives from one socket into buffers that a node may keep.
 class UdpIntake {
  public:
-  /// Each buffer holds `buffer_bytes`; a longer packet is not lent. `socket` and `arena` outlive it.
-  UdpIntake(const Socket& socket, Arena& arena, std::size_t buffer_bytes, bool prefault,
-            int batch = Receiver::kBatch);
+  /// `socket` and `arena` outlive it.
+  UdpIntake(const Socket& socket, Arena& arena, int batch);
 
   /// It leaves the arena alone, so any thread may call it.
   void receive(Burst& burst);
@@ -20,13 +19,10 @@ class UdpIntake {
 
  private:
   void set_buffer(int index, Buffer buffer);
-  MutableBytes overflow(int index) const;
   void unpack(int index, Burst& burst);
 
   Arena* arena_;
-  std::size_t buffer_bytes_;
   int batch_;
-  Mapping overflow_;
   std::array<Buffer, Receiver::kBatch> buffers_;
   /// Each takes the place of a buffer that a node has kept. Without one, the buffer is not lent.
   std::array<Buffer, Receiver::kBatch> spares_;

@@ -6,8 +6,8 @@ namespace {
 constexpr std::size_t kArenaBytes = std::size_t{40} << 20;
 // For the buffers that a shard's readers receive into.
 constexpr std::size_t kReadersBytes = std::size_t{20} << 20;
-// A bundle holds several datagrams, and a long burst would keep a flood on one core.
-constexpr int kBundlesPerRead = 8;
+// A bundle or a train holds several datagrams, and a long burst would keep a flood on one core.
+constexpr int kPacketsPerRead = 8;
 }  // namespace
 
 // The kernel lets several threads receive from one socket, and copies for them at the same time.
@@ -16,7 +16,7 @@ class UdpPort::Reader final : public PortReader {
   explicit Reader(UdpPort& port)
       : port_(&port),
         intakes_(
-            port.make_intakes(false, port.routes_->gets_bundles() ? kBundlesPerRead : Receiver::kBatch)) {}
+            port.make_intakes(kPacketsPerRead)) {}
 
   std::span<const Received> receive() override {
     for (UdpIntake& intake : intakes_) intake.receive(burst_);
@@ -41,15 +41,14 @@ UdpPort::UdpPort(const Socket& socket, const Routes& routes, node::Counters& cou
       groups_(groups),
       routes_(&routes),
       arena_(kArenaBytes + kReadersBytes, prefault ? kArenaBytes : 0),
-      intakes_(make_intakes(prefault, Receiver::kBatch)),
+      intakes_(make_intakes(Receiver::kBatch)),
       burst_(prefault),
       sender_(socket, routes, counters) {}
 
-std::deque<UdpIntake> UdpPort::make_intakes(bool prefault, int batch) {
-  const std::size_t buffer_bytes = routes_->gets_bundles() ? Receiver::kBufferBytes : routes_->packet_bytes();
+std::deque<UdpIntake> UdpPort::make_intakes(int batch) {
   std::deque<UdpIntake> intakes;
   for (const Socket* one : {socket_, groups_}) {
-    if (one != nullptr) intakes.emplace_back(*one, arena_, buffer_bytes, prefault, batch);
+    if (one != nullptr) intakes.emplace_back(*one, arena_, batch);
   }
   return intakes;
 }

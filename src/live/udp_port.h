@@ -26,7 +26,7 @@ class UdpPort final : public Port {
  private:
   class Reader;
 
-  std::deque<UdpIntake> make_intakes(bool prefault, int batch);
+  std::deque<UdpIntake> make_intakes(int batch);
 
   const Socket* socket_;
   const Socket* groups_;

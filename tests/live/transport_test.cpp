@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <fstream>
 
 #include "base/error.h"
@@ -94,6 +95,76 @@ TEST(Sender, ATrainThatIsRefusedIsSentPieceByPiece) {
   }
   EXPECT_EQ(listener.heard.size(), 6);
   EXPECT_EQ(counters.get(node::Counter::unsent_datagrams), 0);
+}
+
+class Trains : public testing::Test {
+ protected:
+  static constexpr std::size_t kFull = 1500 - node::kIpUdpBytes;
+
+  /// In one flush. All must arrive as they were, in their order.
+  void send(const std::vector<std::pair<NodeId, std::size_t>>& senders_and_sizes, bool checksums = true) {
+    const Socket socket;
+    AddressBook book;
+    book.nodes = {{kServer0, socket.address()}, {kServer1, listener.socket.address()}};
+    book.bundle = false;
+    const Routes routes(book, kServer0, 1500);
+    node::Counters counters;
+    const int its_socket = Socket().number();
+    Sender sender(socket, routes, counters);
+    const int off = checksums ? 0 : 1;
+    ASSERT_EQ(setsockopt(its_socket, SOL_SOCKET, SO_NO_CHECK, &off, sizeof off), 0);
+    std::deque<Buffer> sent;
+    for (const auto& [from, size] : senders_and_sizes) {
+      sent.push_back(test::numbered({from, kServer1, {}}, sent.size(), size));
+      sender.add(routes.direct(kServer1), sent.back());
+    }
+    sender.flush();
+    ASSERT_TRUE(listener.hears(sent.size()));
+    EXPECT_TRUE(std::ranges::equal(listener.heard, sent, {}, &test::Listener::Heard::datagram));
+  }
+
+  test::Listener listener;
+  const std::vector<std::pair<NodeId, std::size_t>> nearly_full = {
+      {kSite, kFull - 1}, {kSite, kFull}, {kSite, kFull - kMostPadding}, {kSite, 100}};
+};
+
+TEST_F(Trains, NearlyFullDatagramsAndAShortOneCrossTheKernelAsOne) {
+  listener.socket.accept_trains();
+  send(nearly_full);
+  EXPECT_EQ(listener.packets, 1);
+}
+
+TEST_F(Trains, AreOrdinaryPacketsToAReceiverThatJoinsNone) {
+  send(nearly_full);
+  EXPECT_EQ(listener.packets, 4);
+}
+
+TEST_F(Trains, OneThatIsRefusedGoesPacketByPacket) {
+  listener.socket.accept_trains();
+  send(nearly_full, false);
+  EXPECT_EQ(listener.packets, 4);
+}
+
+TEST_F(Trains, EndAtAShortPacketAndAtAnotherSender) {
+  listener.socket.accept_trains();
+  send({{kSite, kFull}, {kSite, kFull - kMostPadding - 1}, {kSite, kFull}, {NodeId::site(1), kFull}, {kSite, kFull}});
+  EXPECT_EQ(listener.packets, 4);
+}
+
+TEST_F(Trains, AreNoLongerThanTheKernelTakes) {
+  listener.socket.accept_trains();
+  send(std::vector(70, std::pair(kSite, kFull - 7)));
+  EXPECT_EQ(listener.packets, 2);
+}
+
+TEST_F(Trains, PaddingThatCannotBeTrueIsLeftForTheKeyedCheck) {
+  for (const std::uint8_t count : {0, 3, 255}) {
+    const Buffer sent = {kPaddedStart[0], 1, count};
+    Buffer packet = sent;
+    Bytes got;
+    for_each_packet(packet, packet.size(), [&](Bytes one) { got = one; });
+    EXPECT_TRUE(std::ranges::equal(got, sent));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Bundled, SenderTest, testing::Bool());

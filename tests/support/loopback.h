@@ -98,8 +98,10 @@ class Listener {
     for (int count = receiver_.receive(); count > 0; count = receiver_.receive()) {
       packets += count;
       for (int i = 0; i < count; ++i) {
-        live::for_each_datagram(receiver_.packet(i), [&](Bytes datagram) {
-          heard.push_back({Buffer(datagram.begin(), datagram.end()), receiver_.arrival(i)});
+        receiver_.unpack(i, [&](Bytes packet) {
+          live::for_each_datagram(packet, [&](Bytes datagram) {
+            heard.push_back({Buffer(datagram.begin(), datagram.end()), receiver_.arrival(i)});
+          });
         });
       }
     }

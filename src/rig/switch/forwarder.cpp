@@ -9,9 +9,9 @@
 namespace ranpool::rig {
 namespace {
 
-// Packets leave together, up to this much after their time and never before it. Only bundles gain by more.
+// Packets leave together, up to this much after their time and never before it. Only the kernel gains by more.
 constexpr Nanos kReleaseInterval = micros(5);
-constexpr Nanos kBundleReleaseInterval = micros(20);
+constexpr Nanos kSocketReleaseInterval = micros(20);
 // A frame that must wait longer than this beyond the fibre's delay is copied, before its sender overwrites
 // it.
 constexpr Nanos kLongestInWire = micros(300);
@@ -21,6 +21,10 @@ constexpr std::size_t kUsuallyInFlight = 1 << 14;
 constexpr std::size_t kMaxLeaving = 1024;
 constexpr Nanos kCountInterval = millis(10);
 
+bool sends_by_socket(const Fabric& fabric, const Switch::Port& port) {
+  return fabric.wire == nullptr || (port.uplink && !fabric.wire->shape().dpdk);
+}
+
 }  // namespace
 
 Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<WireSide> wire, bool polls,
@@ -29,12 +33,13 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<Wir
       port_(port),
       wire_(std::move(wire)),
       polls_(polls),
-      release_interval_(fabric.sends_bundles ? kBundleReleaseInterval : kReleaseInterval),
+      release_interval_(sends_by_socket(fabric, port) ? kSocketReleaseInterval : kReleaseInterval),
       router_(*fabric.scenario, fabric.links, seed),
       pieces_(LossLog::is_needed(*fabric.scenario) ? std::make_unique<Pieces>() : nullptr),
       store_(polls && reads_socket()),
       receiver_(*port.socket),
       sender_(*port.socket, fabric.routes, fabric.counters()) {
+  port.socket->accept_trains();
   for (int i = 0; i < live::Receiver::kBatch; ++i) {
     receiving_into_[i] = store_.take();
     receiver_.set_buffer(i, store_.data(receiving_into_[i]));
@@ -79,8 +84,10 @@ bool Forwarder::read_socket() {
   for (int i = 0; i < packets; ++i) {
     now = fabric_->in_order(port_.uplink, timebase_.at(receiver_.arrival(i)));
     PacketStore::Index& buffer = receiving_into_[i];
-    live::for_each_datagram(receiver_.packet(i), [&](Bytes datagram) {
-      route({datagram, Held::In::kStore, static_cast<std::uint32_t>(buffer)}, now);
+    receiver_.unpack(i, [&](Bytes packet) {
+      live::for_each_datagram(packet, [&](Bytes datagram) {
+        route({datagram, Held::In::kStore, static_cast<std::uint32_t>(buffer)}, now);
+      });
     });
     store_.release(buffer);
     buffer = store_.take();

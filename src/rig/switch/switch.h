@@ -36,7 +36,6 @@ class Fabric {
   const Scenario* const scenario;
   const live::Routes routes;
   const Wire* const wire;
-  const bool sends_bundles;
   Links links;
   std::optional<CaptureBuffer> capture;
 
