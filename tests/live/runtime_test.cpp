@@ -405,14 +405,21 @@ TEST_F(RuntimeTest, ANodeThatIsNeverDoneDoesNotStarveItsNeighbour) {
 }
 
 TEST_F(RuntimeTest, AfterAStallDatagramsComeBeforeTheTimerAndTheDelayIsRecorded) {
+  // The kernel starts stamping packets a while after the first socket asks for it.
+  ASSERT_TRUE(eventually([listener = std::make_shared<test::Listener>()] {
+    const sockaddr_in own = listener->socket.address().native();
+    sendto(listener->socket.number(), "?", 1, 0, reinterpret_cast<const sockaddr*>(&own), sizeof own);
+    sleep_for(millis(1));
+    const WallNanos unread = wall_now();
+    sleep_for(millis(1));
+    return listener->listen() > 0 && listener->heard.back().arrived < unread;
+  }));
   Script script;
   std::atomic<int> turns = 0;
   Nanos waited = 0;
   script.on_datagram = [&](const node::Datagram& datagram, Nanos now) { waited = now - datagram.arrived; };
   script.on_time = [&](Nanos now) {
     if (turns == 0) {
-      // The kernel starts stamping packets a moment after the first socket asks for it.
-      sleep_for(millis(100));
       send(NodeId::site(0), 1);
       sleep_for(millis(5));
     } else {
