@@ -44,11 +44,6 @@ int LinkAdaptation::choose_layers(double mean_db) const {
   return best;
 }
 
-int LinkAdaptation::choose_mcs(double mean_db, int prbs, int layers, Random& random) const {
-  const auto [mcs, share_of_next] = search(mean_db, prbs, layers);
-  return mcs + (share_of_next && random.uniform() < *share_of_next ? 1 : 0);
-}
-
 LinkAdaptation::Choice LinkAdaptation::search(double mean_db, int prbs, int layers) const {
   const LinkModel& link = links_[layers - 1];
   const auto errors = [&](int mcs) {

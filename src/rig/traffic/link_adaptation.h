@@ -13,21 +13,25 @@ class LinkAdaptation {
 
   /// As many as carry the most bits at the target, up to the carrier's.
   int choose_layers(double mean_db) const;
-  /// One of the two adjacent MCSs whose first tries fail less and more often than the target, drawn so that
+  struct Choice {
+    int mcs = 0;
+    /// How often the next MCS is to be taken instead. Nothing at either end of the table.
+    std::optional<double> share_of_next;
+
+    int draw(Random& random) const {
+      return mcs + (share_of_next && random.uniform() < *share_of_next ? 1 : 0);
+    }
+  };
+  /// The two adjacent MCSs whose first tries fail less and more often than the target, to be drawn so that
   /// they meet it on average. Always taking the lower would give half the target.
-  int choose_mcs(double mean_db, int prbs, int layers, Random& random) const;
+  Choice search(double mean_db, int prbs, int layers) const;
+  int choose_mcs(double mean_db, int prbs, int layers, Random& random) const {
+    return search(mean_db, prbs, layers).draw(random);
+  }
   /// The mean SNR at which first tries meet the target.
   double snr_needed_db(int mcs, int prbs, int layers) const;
 
  private:
-  struct Choice {
-    int mcs;
-    /// How often the next MCS is to be taken instead. Nothing at either end of the table.
-    std::optional<double> share_of_next;
-  };
-
-  Choice search(double mean_db, int prbs, int layers) const;
-
   Direction direction_;
   double target_bler_;
   double target_sigmas_;

@@ -7,6 +7,9 @@ namespace {
 constexpr std::uint64_t kMcsLabel = 0x6D6373;
 // Devices give up on a cell that was away for longer, and one that starts years after slot 0 has no backlog.
 constexpr Slot kLongestAbsence = slot_at(millis(10'000));
+// For each user, each width of a small arrival, and the last of any other.
+constexpr std::size_t kWidthsRemembered = 5;
+constexpr std::size_t kUsersRemembered = 64;
 }  // namespace
 
 ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, const Channel& channel,
@@ -20,6 +23,7 @@ ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, co
       channel_(channel),
       adaptation_(scenario, carrier, model.direction()),
       layers_(backlogs.size()),
+      adapted_(std::min(backlogs.size(), kUsersRemembered) * kWidthsRemembered),
       random_(mix(mix(mix(scenario.seed, kMcsLabel), carrier), first)),
       arrivals_(model, carrier, first) {
   queue_.reserve(backlogs.size());
@@ -81,7 +85,11 @@ void ModelDemand::place(int user, Grid& grid) {
   const double snr_db = channel_.mean_snr_db(first_user_ + user);
   std::uint8_t& layers = layers_[user];
   if (layers == 0) layers = static_cast<std::uint8_t>(adaptation_.choose_layers(snr_db));
-  const int mcs = adaptation_.choose_mcs(snr_db, taken, layers, random_);
+  Adapted& known = adapted_[user % kUsersRemembered * kWidthsRemembered +
+                            std::min<std::size_t>(taken - 1, kWidthsRemembered - 1)];
+  if (known.user != user || known.prbs != taken)
+    known = {user, taken, adaptation_.search(snr_db, taken, layers)};
+  const int mcs = known.choice.draw(random_);
   const int prbs = widened(taken, mcs);
   if (prbs > free) return;
 

@@ -33,6 +33,12 @@ class ModelDemand {
   std::int64_t waiting_prbs() const { return waiting_prbs_; }
 
  private:
+  struct Adapted {
+    int user = 0;
+    int prbs = 0;
+    LinkAdaptation::Choice choice;
+  };
+
   void add(const Arrivals::Arrival& arrival, Slot slot);
   void place(int user, Grid& grid);
 
@@ -48,6 +54,9 @@ class ModelDemand {
   const Channel& channel_;
   LinkAdaptation adaptation_;
   std::vector<std::uint8_t> layers_;  ///< by user, and 0 until its first block
+  /// A user's mean SNR never changes and its widths repeat, so most searches for an MCS have been made
+  /// before.
+  std::vector<Adapted> adapted_;
   Random random_;
   Arrivals arrivals_;
 };
