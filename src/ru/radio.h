@@ -36,7 +36,8 @@ class Radio {
   /// again while a verdict could still come.
   virtual bool has_samples(const phy::Pusch& /*pusch*/, int /*symbols*/) { return true; }
   /// A simulated radio knows its samples in advance, and may need more than the slot to work them out. It is
-  /// asked early, but its samples leave the site no sooner than a real one's.
+  /// asked early, even for sections that are then refused, but its samples leave the site no sooner than a
+  /// real one's.
   virtual bool foresees() const { return false; }
   /// Whatever takes time before a `transmit`, so that the clock is read last. False if this radio cannot send
   /// such blocks.

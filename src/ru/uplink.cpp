@@ -1,9 +1,19 @@
 #include "ru/uplink.h"
 
+#include <numeric>
+
 #include "protocol/refusal_counters.h"
 #include "ru/outcome_counts.h"
 
 namespace ranpool::ru {
+namespace {
+
+// Those of all sites on this thread, which would wait for a long turn to end.
+constexpr Nanos kForPlansToLeave = micros(50);
+
+int antenna_prbs(const phy::Pusch& pusch) { return pusch.pdu.rb_size * pusch.antennas; }
+
+}  // namespace
 
 using history::End;
 
@@ -59,6 +69,13 @@ void Uplink::plan(Slot slot) {
     }
   }
 
+  const auto add_prbs = [](int sum, const Attempt& attempt) {
+    return sum + antenna_prbs(attempt.block.pusch);
+  };
+  if (radio_.foresees() && expects_grants_ &&
+      std::accumulate(open.attempts.begin(), open.attempts.end(), 0, add_prbs) > phy::kMaxPrbs)
+    open.foresee_from = context_.now + kForPlansToLeave;
+
   if (!chosen.empty()) header.waiting = limit_.waiting(blocks, mac_.buffer_status());
   header.run = custody_.run().id();
   header.total = static_cast<std::uint16_t>(open.attempts.size());
@@ -105,7 +122,7 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   const phy::Pusch& pusch = attempt.block.pusch;
   fronthaul::Section wanted = protocol::uplink_section(context_.settings, pusch);
   wanted.id = section.id;
-  wanted.width = section.width;
+  const bool has_usual_width = std::exchange(wanted.width, section.width) == section.width;
   if (section != wanted) return false;
   if (attempt.ended || attempt.section.width != 0) return true;
   if (open->captured) {
@@ -114,6 +131,7 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   }
   open->granted.add(attempt.block);
   attempt.section = section;
+  if (!has_usual_width) attempt.foreseen = {};
   const auto bytes = static_cast<std::int64_t>(section.bytes() + fronthaul::uplane_overhead_bytes(section));
   open->granted_bytes += bytes;
   if (context_.now > slot_end(slot) + open->window.start) open->late_bytes += bytes;
@@ -211,6 +229,7 @@ bool Uplink::on_measurement(const protocol::Measurement& measured) {
 
 void Uplink::end(Attempt& attempt, End how, Nanos when) {
   attempt.ended = true;
+  attempt.foreseen = {};
   attempt.outcome.end = how;
   attempt.outcome.t = when;
   failing_.on_outcome(attempt.block.pusch.carrier, how);
@@ -230,6 +249,11 @@ bool Uplink::receive(OpenSlot& open, std::uint8_t symbols) {
     if (attempt.section.width == 0 || attempt.symbols == symbols ||
         (symbols < kSymbolsPerSlot && !attempt.section.straddles(symbols)))
       continue;
+    if (attempt.foreseen) {
+      attempt.samples = std::exchange(attempt.foreseen, {});
+      attempt.symbols = kSymbolsPerSlot;
+      continue;
+    }
     const phy::Pusch& pusch = attempt.block.pusch;
     if (!radio_.has_samples(pusch, symbols)) {
       open.awaits_radio = symbols == kSymbolsPerSlot;
@@ -245,7 +269,7 @@ bool Uplink::receive(OpenSlot& open, std::uint8_t symbols) {
     }
     captures_.push_back({pusch, attempt.section.width, attempt.samples.bytes(),
                          std::exchange(attempt.symbols, symbols), symbols});
-    prbs += pusch.pdu.rb_size * pusch.antennas;
+    prbs += antenna_prbs(pusch);
   }
   end_carrier();
   return true;
@@ -303,6 +327,26 @@ Nanos Uplink::advance(OpenSlot& open) {
   if (now + settings.fibre_delay > slot_start(open.slot) + context_.timing.last_result) return kNever;
   const Nanos wake = capture(open);
   return std::min(wake, send(open));
+}
+
+// A simulated radio needs longer for a large slot than there is between its grant and its end. So it starts
+// at the plan, and what is then refused is thrown away.
+Nanos Uplink::foresee(OpenSlot& open) {
+  if (open.captured || context_.now >= slot_end(open.slot) || open.foreseen == open.attempts.size())
+    return kNever;
+  if (context_.now < open.foresee_from) return open.foresee_from;
+  for (int prbs = 0; prbs <= phy::kMaxPrbs / 2 && open.foreseen < open.attempts.size();) {
+    Attempt& attempt = open.attempts[open.foreseen++];
+    const phy::Pusch& pusch = attempt.block.pusch;
+    const fronthaul::Section section =
+        attempt.section.width != 0 ? attempt.section : protocol::uplink_section(context_.settings, pusch);
+    if (!attempt.ended && !attempt.samples) attempt.foreseen = context_.arena.buffer(section.bytes());
+    if (!attempt.foreseen) continue;
+    const UplinkSection asked{pusch, section.width, attempt.foreseen.bytes()};
+    radio_.receive({&asked, 1});
+    prbs += antenna_prbs(pusch);
+  }
+  return context_.now;
 }
 
 Nanos Uplink::capture(OpenSlot& open) {
@@ -366,7 +410,9 @@ Nanos Uplink::send(OpenSlot& open) {
 }
 
 void Uplink::tell_limit(OpenSlot& open) {
-  if (!std::exchange(open.limit_told, true)) limit_.on_answer(open.granted, open.turned_away);
+  if (std::exchange(open.limit_told, true)) return;
+  limit_.on_answer(open.granted, open.turned_away);
+  expects_grants_ = open.granted.antenna_prbs > open.turned_away.antenna_prbs;
 }
 
 void Uplink::close(OpenSlot& open) {
@@ -394,6 +440,9 @@ Nanos Uplink::on_time() {
   if (oldest_ <= newest_) wake = std::min(wake, context_.settings.deadline_of(oldest_));
   for (Slot slot = oldest_; slot <= newest_; ++slot) {
     if (OpenSlot* open = find(slot)) wake = std::min(wake, advance(*open));
+  }
+  for (Slot slot = oldest_; slot <= newest_ && wake > now; ++slot) {
+    if (OpenSlot* open = find(slot)) wake = std::min(wake, foresee(*open));
   }
   return wake;
 }

@@ -40,6 +40,7 @@ class Uplink {
     fronthaul::Section section;  ///< its width is 0 until it is granted
     Buffer samples;
     std::optional<Ack> ack;          ///< that waits until the MAC `may_pass`
+    Buffer foreseen;                 ///< its samples at the usual width, from before it was granted
     std::uint8_t symbols = 0;        ///< of the slot, that the radio has given
     std::uint8_t early_symbols = 0;  ///< that are in the slot's `early` stream
     bool is_streamed = false;
@@ -59,6 +60,8 @@ class Uplink {
     bool captured = false;      ///< or begun to be
     std::size_t received = 0;   ///< the attempts that the radio is through with
     bool awaits_radio = false;  ///< for some of those, which then go in a later stream
+    Nanos foresee_from = kNever;
+    std::size_t foreseen = 0;  ///< as `received`
     ArenaArray<fronthaul::SectionData> sections;
     fronthaul::UplaneWriter stream;
     bool started_early = false;
@@ -77,6 +80,7 @@ class Uplink {
   void start_early(OpenSlot& open);
   void start_stream(OpenSlot& open);
   /// These do what is due, and return when there is more to do.
+  Nanos foresee(OpenSlot& open);
   Nanos capture(OpenSlot& open);
   Nanos send(OpenSlot& open);
   Nanos advance(OpenSlot& open);
@@ -99,6 +103,7 @@ class Uplink {
   SlotTimer reports_;
   Slot oldest_ = 0;  ///< slots from here up to `newest_` may be open
   Slot newest_ = -1;
+  bool expects_grants_ = false;  ///< most of the last plan was granted
   std::vector<UplinkSection> captures_;
 };
 

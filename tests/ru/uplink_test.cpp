@@ -107,6 +107,71 @@ TEST_F(LargeSlot, ARadioThatForeseesIsAskedOnceAllIsGranted) {
   EXPECT_LT(play(), slot_start(kSlot));
 }
 
+class LargeSlotAfterAnother : public LargeSlot {
+ protected:
+  static constexpr Slot kLater = kSlot + 5;
+
+  /// Up to shortly before the later one's grant would come.
+  void plan_after(bool is_granted) {
+    cell.knows_ahead = true;
+    const phy::Pusch first = cell.add(kSlot, 0, 0).pusch;
+    const int users = stage.settings.users_per_carrier;
+    section = protocol::uplink_section(stage.settings, cell.add(kLater, users, 0, phy::kMaxPrbs).pusch);
+    cell.add(kLater, 2 * users, 0);
+    stage.run_until(slot_start(kSlot - 1));
+    stage.play({kOwner}, kSite, [&](Outbox& out) {
+      is_granted ? out.add_control({kSlot}, protocol::uplink_section(stage.settings, first))
+                 : out.add_in({kSlot}, protocol::Refusal{0});
+    });
+    stage.run_until(slot_end(kSlot));
+    cell.on_air = [&](auto&&...) { ++asked; };
+    stage.run_until(slot_start(kLater - 1));
+  }
+  /// Grants its first block and refuses the second. Returns the bytes of the datagrams with samples.
+  std::size_t answer_and_send() {
+    stage.log.clear();
+    stage.play({kOwner}, kSite, [&](Outbox& out) {
+      out.add_control({kLater}, section);
+      out.add_in({kLater}, protocol::Refusal{1});
+    });
+    const auto sent_by = [&](Nanos time) {
+      stage.run_until(time);
+      std::size_t bytes = 0;
+      for (const fake::Packet& packet : stage.log)
+        bytes += packet.has(fronthaul::kIqData) ? packet.bytes.size() : 0;
+      return bytes;
+    };
+    EXPECT_EQ(sent_by(slot_end(kLater) - 1), 0);
+    return sent_by(slot_end(kLater + 1));
+  }
+
+  fronthaul::Section section;
+  int asked = 0;
+};
+
+TEST_F(LargeSlotAfterAnother, IsForeseenFromItsPlanButSentOnlyIfGrantedAndOnceItHasEnded) {
+  plan_after(true);
+  EXPECT_EQ(asked, 2);
+  EXPECT_GT(answer_and_send(), section.bytes());
+  EXPECT_EQ(asked, 2);
+  for (const fake::Cell::Ended& one : cell.ended)
+    EXPECT_EQ(one.outcome.samples_sent == kNever, one.outcome.end == End::kRefused);
+}
+
+TEST_F(LargeSlotAfterAnother, IsWorkedOutAgainForAGrantOfAnotherWidth) {
+  plan_after(true);
+  section.width = 16;
+  EXPECT_GT(answer_and_send(), section.bytes());
+  EXPECT_EQ(asked, 3);
+}
+
+TEST_F(LargeSlotAfterAnother, IsNotForeseenWhileThePoolRefuses) {
+  plan_after(false);
+  EXPECT_EQ(asked, 0);
+  EXPECT_GT(answer_and_send(), section.bytes());
+  EXPECT_EQ(asked, 1);
+}
+
 class Latch : public Uplink {
  protected:
   Latch() { plan(); }

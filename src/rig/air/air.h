@@ -23,7 +23,7 @@ class Devices {
  public:
   virtual ~Devices() = default;
 
-  /// Called for each admitted section, and twice if its first symbols are sent early.
+  /// Called for each admitted section, perhaps twice, and for some that are then refused.
   virtual Transmission transmission(const phy::Pusch& pusch) = 0;
   /// The carrier sent a slot that was not blank. `digest` is history::add_to_slot_digest over its sections.
   virtual void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) = 0;
