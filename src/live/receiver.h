@@ -26,10 +26,12 @@ class Receiver {
   int receive(int most = kBatch);
 
   std::size_t size(int index) const { return headers_[index].msg_len; }
-  /// Calls `visit(Bytes)` for the packet, or for each of a train. Once only, since it takes padding off in place.
+  /// Calls `visit(Bytes)` for the packet, or for each of a train. Once only, since it takes padding off in
+  /// place.
   template <typename Visit>
   void unpack(int index, Visit visit) {
-    for_each_packet({static_cast<std::uint8_t*>(vectors_[index].iov_base), size(index)}, segment_bytes(index), visit);
+    for_each_packet({static_cast<std::uint8_t*>(vectors_[index].iov_base), size(index)}, segment_bytes(index),
+                    visit);
   }
   /// When the kernel got it.
   WallNanos arrival(int index) const;

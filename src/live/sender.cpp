@@ -154,7 +154,8 @@ void Sender::send(std::uint8_t flow, std::span<Packet* const> packets) {
 
 void Sender::send_uncoupled(const Socket& socket, Packet& train) {
   for (std::size_t part = 1; part <= train.count;) {
-    msghdr piece{.msg_name = &train.address, .msg_namelen = sizeof(sockaddr_in), .msg_iov = &train.parts[part]};
+    msghdr piece{
+        .msg_name = &train.address, .msg_namelen = sizeof(sockaddr_in), .msg_iov = &train.parts[part]};
     for (std::size_t bytes = 0; bytes < routes_->packet_bytes() && part <= train.count; ++piece.msg_iovlen)
       bytes += train.parts[part++].iov_len;
     if (sendmsg(socket.number(), &piece, MSG_DONTWAIT) < 0) return lose(train, errno);

@@ -49,7 +49,7 @@ class Sender {
     Routes::Destination destination = 0;  ///< of a bundle
     std::uint8_t shard = 0;
     Packet* older = nullptr;  ///< the bundle before it for this destination
-    NodeId from;  ///< of a train. No card would join the packets of two senders, so the switch must not
+    NodeId from;        ///< of a train. No card would join the packets of two senders, so the switch must not
     int datagrams = 0;  ///< whole ones
     std::size_t count = 0;
     std::size_t bytes = 0;

@@ -5,9 +5,9 @@
 
 #include "base/bytes.h"
 
-/// The kernel charges far more for a packet than for its bytes. But packets of one flow and one size, of which
-/// only the last may be shorter, cross it together as a *train*: the sender's card cuts that up (GSO), and the
-/// receiver's joins what it finds in a row (GRO). On the wire they are ordinary packets.
+/// The kernel charges far more for a packet than for its bytes. But packets of one flow and one size, of
+/// which only the last may be shorter, cross it together as a *train*: the sender's card cuts that up (GSO),
+/// and the receiver's joins what it finds in a row (GRO). On the wire they are ordinary packets.
 ///
 /// A datagram of samples ends at a whole PRB, so few are of one size. One that nearly fills a packet is
 /// therefore padded to fill it. As in RTP, a bit of the first byte says so, and the last byte counts the
@@ -36,7 +36,8 @@ inline Bytes padding_for(Bytes datagram, std::size_t packet_bytes) {
 template <typename Visit>
 void for_each_packet(MutableBytes train, std::size_t packet_bytes, Visit visit) {
   const auto unpad = [](MutableBytes packet) -> Bytes {
-    if (packet.empty() || packet[0] != kPaddedStart[0] || packet.back() == 0 || packet.back() >= packet.size())
+    if (packet.empty() || packet[0] != kPaddedStart[0] || packet.back() == 0 ||
+        packet.back() >= packet.size())
       return packet;
     packet[0] = kPlainStart;
     return packet.first(packet.size() - packet.back());

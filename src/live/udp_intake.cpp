@@ -37,7 +37,8 @@ void UdpIntake::receive(Burst& burst) {
 void UdpIntake::unpack(int index, Burst& burst) {
   const bool lends = receiver_.size(index) * kLeastShareLent >= Receiver::kBufferBytes && spares_[index];
   const WallNanos arrived = receiver_.arrival(index);
-  receiver_.unpack(index, [&](Bytes packet) { burst.add(packet, arrived, lends ? &buffers_[index] : nullptr); });
+  receiver_.unpack(index,
+                   [&](Bytes packet) { burst.add(packet, arrived, lends ? &buffers_[index] : nullptr); });
 }
 
 }  // namespace ranpool::live

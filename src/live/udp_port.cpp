@@ -13,10 +13,7 @@ constexpr int kPacketsPerRead = 8;
 // The kernel lets several threads receive from one socket, and copies for them at the same time.
 class UdpPort::Reader final : public PortReader {
  public:
-  explicit Reader(UdpPort& port)
-      : port_(&port),
-        intakes_(
-            port.make_intakes(kPacketsPerRead)) {}
+  explicit Reader(UdpPort& port) : port_(&port), intakes_(port.make_intakes(kPacketsPerRead)) {}
 
   std::span<const Received> receive() override {
     for (UdpIntake& intake : intakes_) intake.receive(burst_);

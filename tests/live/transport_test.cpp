@@ -147,7 +147,11 @@ TEST_F(Trains, OneThatIsRefusedGoesPacketByPacket) {
 
 TEST_F(Trains, EndAtAShortPacketAndAtAnotherSender) {
   listener.socket.accept_trains();
-  send({{kSite, kFull}, {kSite, kFull - kMostPadding - 1}, {kSite, kFull}, {NodeId::site(1), kFull}, {kSite, kFull}});
+  send({{kSite, kFull},
+        {kSite, kFull - kMostPadding - 1},
+        {kSite, kFull},
+        {NodeId::site(1), kFull},
+        {kSite, kFull}});
   EXPECT_EQ(listener.packets, 4);
 }
 

@@ -9,7 +9,8 @@
 namespace ranpool::rig {
 namespace {
 
-// Packets leave together, up to this much after their time and never before it. Only the kernel gains by more.
+// Packets leave together, up to this much after their time and never before it. Only the kernel gains by
+// more.
 constexpr Nanos kReleaseInterval = micros(5);
 constexpr Nanos kSocketReleaseInterval = micros(20);
 // A frame that must wait longer than this beyond the fibre's delay is copied, before its sender overwrites
