@@ -12,7 +12,9 @@ namespace {
 // Packets leave together, up to this much after their time and never before it. Only the kernel gains by
 // more.
 constexpr Nanos kReleaseInterval = micros(5);
-constexpr Nanos kSocketReleaseInterval = micros(20);
+constexpr Nanos kBundleReleaseInterval = micros(20);
+// This stands for a server's card, which holds its interrupt back and joins what has come by then.
+constexpr Nanos kTrainReleaseInterval = micros(50);
 // A frame that must wait longer than this beyond the fibre's delay is copied, before its sender overwrites
 // it.
 constexpr Nanos kLongestInWire = micros(300);
@@ -22,8 +24,11 @@ constexpr std::size_t kUsuallyInFlight = 1 << 14;
 constexpr std::size_t kMaxLeaving = 1024;
 constexpr Nanos kCountInterval = millis(10);
 
-bool sends_by_socket(const Fabric& fabric, const Switch::Port& port) {
-  return fabric.wire == nullptr || (port.uplink && !fabric.wire->shape().dpdk);
+Nanos release_interval(const Fabric& fabric, const Switch::Port& port) {
+  if (fabric.wire != nullptr && (!port.uplink || fabric.wire->shape().dpdk)) return kReleaseInterval;
+  return fabric.sends_bundles ? kBundleReleaseInterval
+         : port.uplink        ? kTrainReleaseInterval
+                              : kReleaseInterval;
 }
 
 }  // namespace
@@ -34,7 +39,7 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<Wir
       port_(port),
       wire_(std::move(wire)),
       polls_(polls),
-      release_interval_(sends_by_socket(fabric, port) ? kSocketReleaseInterval : kReleaseInterval),
+      release_interval_(release_interval(fabric, port)),
       router_(*fabric.scenario, fabric.links, seed),
       pieces_(LossLog::is_needed(*fabric.scenario) ? std::make_unique<Pieces>() : nullptr),
       store_(polls && reads_socket()),

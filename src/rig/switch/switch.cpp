@@ -12,6 +12,7 @@ Fabric::Fabric(const Scenario& of_run, const live::AddressBook& book, history::S
     : scenario(&of_run),
       routes(book, NodeId::the_switch(), of_run.settings.mtu),
       wire(of_processes),
+      sends_bundles(book.bundle),
       links(of_run.settings),
       history_(&history),
       counters_(&counters),

@@ -36,6 +36,7 @@ class Fabric {
   const Scenario* const scenario;
   const live::Routes routes;
   const Wire* const wire;
+  const bool sends_bundles;
   Links links;
   std::optional<CaptureBuffer> capture;
 
