@@ -9,6 +9,7 @@
 #include "phy/link_curve.h"
 #include "phy/pdsch_digest.h"
 #include "phy/pdsch_mapper.h"
+#include "phy/uplink_compression.h"
 #include "rig/air/delay_lines.h"
 #include "rig/air/link_model.h"
 #include "rig/air/uplink.h"
@@ -145,10 +146,16 @@ class WaveformAir final : public ru::WaveformFrontEnd {
 
 }  // namespace
 
+void prepare_thread_for_air(const phy::Config& phy) {
+  if (phy.samples_carry_payload()) return;
+  Uplink::of_this_thread();
+  phy::prepare_uplink_compression(phy);
+}
+
 std::unique_ptr<ru::Radio> make_radio(const AirConfig& config, Devices& devices) {
   if (config.phy.samples_carry_payload()) return std::make_unique<CarryingRadio>(config, devices);
   // These allocate now, and not on the slot path.
-  Uplink::of_this_thread();
+  prepare_thread_for_air(config.phy);
   delay_line(config.propagation.model);
   if (config.time_samples) {
     return ru::make_waveform_radio(config.phy, config.prbs, std::make_unique<WaveformAir>(config, devices));

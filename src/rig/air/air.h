@@ -40,6 +40,9 @@ struct AirConfig {
   Propagation propagation = {};
 };
 
+/// Allocates the calling thread's working memory, which takes milliseconds. `make_radio` does so too.
+void prepare_thread_for_air(const phy::Config& phy);
+
 /// A radio for one site. `devices` must outlive it. Working memory belongs to the calling thread, so a radio
 /// per site is cheap.
 std::unique_ptr<ru::Radio> make_radio(const AirConfig& config, Devices& devices);

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "daemon/node_process.h"
 #include "daemon/preflight.h"
+#include "rig/air/air.h"
 #include "rig/application/application.h"
 #include "rig/application/released_cursors.h"
 #include "rig/assembly/assembly.h"
@@ -194,6 +195,8 @@ bool run_node(const NodeOptions& options) {
   }
   const RigRole role(options, scenario);
   daemon::NodeProcess process(role);
+  // Nodes are made on another thread than the one that runs them.
+  if (options.polls && options.node.kind() == NodeKind::kSite) prepare_thread_for_air(scenario.settings.phy);
   if (options.node.kind() != NodeKind::kSwitch) return process.run();
   run_switch(process, scenario);
   return true;
