@@ -30,3 +30,42 @@ Only the rig-late share at 24 sites moved by more than its range.
 At 48 sites it is an upper node that fills, with 16 sites each, and no site thread. But most of the uplink was refused, so these runs do not show what the site threads could feed. The upper nodes have not been profiled at true time.
 
 A price for each byte through the DPDK switch was written and taken out unmeasured, because the switch hands on a packet from the wire without copying it.
+
+## Why slots were rig-late
+
+A later trial build logged, for each slot of each site, how long after its paced time the last datagram left. These runs are at true time for 1.5 s on a 32-vCPU EPYC with AVX2, on three seeds by turns. There were three causes.
+
+**Every site missed its first uplink slot.** The air's working memory belongs to a thread, and was prepared on the thread that builds the nodes, which is not the one that runs them. That is 0.17% of such a run.
+
+**A busy site needs longer than there is from its grant to the slot's end,** which is 0.6 ms. A simulated radio now starts on a large slot 50 us after its plan, and has 1.45 ms. What is then refused is thrown away, so it does this only while most of the last plan was granted.
+
+| carriers a core | slots over 100 us behind, from the grant | from the plan | missed after the first 50 ms, from the grant | from the plan |
+| --- | --- | --- | --- | --- |
+| 1, real UDP packets; of 1,800 | 28, 6, 13 | 3, 4, 3 | 10, 3, 7 | 0, 2, 0 |
+| 2, real UDP packets; of 3,600 | 26, 24, 110 | 23, 11, 29 | 24, 25, 69 | 22, 8, 36 |
+| 2, DPDK; of 3,600 | 100, 59, 37 | 9, 6, 9 | 9, 9, 8 | 3, 0, 0 |
+| 8, DPDK; of 14,400 | 181, 121, 114 | 79, 53, 81 | 103, 11, 14 | 9, 4, 7 |
+
+At eight a core it makes the sites 20 to 35% dearer. The pool refused 60% there, so **these runs still do not show that the rig can feed eight.** A site's carrier-slot costs about 33 us, of which 10 are noise and 6 compression. Eight a core would be six full cores, with most of the work in 2 ms of each 2.5.
+
+**The label is too ready.** A missed slot is rig-late if its site was 250 us late with anything between its plan and its deadline. One wide block takes longer than that to make, so a busy site has such an event in nearly every period, and every miss in these runs was called rig-late.
+On UDP at two a core, 12, 4 and 18 of the missed slots had left the site within 100 us of their time. If those are the pool's and not the switch's, they are over the 0.1% that promise 5 allows. The checker has not been changed.
+
+A first comparison showed no gain from starting at the plan. Its unit test then showed that nothing ever switched it on.
+
+## The upper node
+
+With eight busy sites each on DPDK, an upper node takes 5.1 to 6.9 us a carrier-slot on that host, with two thirds of the uplink refused. Sixty sites would need 2.1, so **that aim was missed,** and a thread is full at about 20.
+
+In a stretched run of 24 sites on a loaded Xeon, `perf` found no large part:
+
+| share | |
+| --- | --- |
+| 16% | copying. A downlink byte is copied once, and then three times for each of two servers |
+| 13% | the reference application's search for an MCS |
+| 10% | its arrivals and payloads |
+| 12% | places, streams and the ledger |
+| 5% | the keyed check |
+| 2% each | digests, and the heap |
+
+Each carrier now remembers its searches, with the same draws as before. In three pairs of such runs, the upper node's time fell by 3, 7 and 6% against the servers'. Sealing in place was estimated at 5% and was not built. The largest step in sight is to hand the downlink to its owner only.
