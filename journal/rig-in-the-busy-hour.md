@@ -35,7 +35,7 @@ A price for each byte through the DPDK switch was written and taken out unmeasur
 
 A later trial build logged, for each slot of each site, how long after its paced time the last datagram left. These runs are at true time for 1.5 s on a 32-vCPU EPYC with AVX2, on three seeds by turns. There were three causes.
 
-**Every site missed its first uplink slot.** The air's working memory belongs to a thread, and was prepared on the thread that builds the nodes, which is not the one that runs them. That is 0.17% of such a run.
+**Every site missed its first uplink slot.** The air's working memory belongs to a thread, and was prepared on the thread that builds the nodes, which is not the one that runs them. That is 0.17% of such a run. Once it was mended, six sites on DPDK missed 0 to 2 slots in the first 50 ms, against 6 or 7.
 
 **A busy site needs longer than there is from its grant to the slot's end,** which is 0.6 ms. A simulated radio now starts on a large slot 50 us after its plan, and has 1.45 ms. What is then refused is thrown away, so it does this only while most of the last plan was granted.
 
@@ -51,11 +51,13 @@ At eight a core it makes the sites 20 to 35% dearer. The pool refused 60% there,
 **The label is too ready.** A missed slot is rig-late if its site was 250 us late with anything between its plan and its deadline. One wide block takes longer than that to make, so a busy site has such an event in nearly every period, and every miss in these runs was called rig-late.
 On UDP at two a core, 12, 4 and 18 of the missed slots had left the site within 100 us of their time. If those are the pool's and not the switch's, they are over the 0.1% that promise 5 allows. The checker has not been changed.
 
+With both changes and three fresh seeds, DPDK had 1.01, 0.04 and 0.05% of slots rig-late at two a core, and 1.21, 0.91 and 0.48% at eight. The host was noisy in the first of each.
+
 A first comparison showed no gain from starting at the plan. Its unit test then showed that nothing ever switched it on.
 
 ## The upper node
 
-With eight busy sites each on DPDK, an upper node takes 5.1 to 6.9 us a carrier-slot on that host, with two thirds of the uplink refused. Sixty sites would need 2.1, so **that aim was missed,** and a thread is full at about 20.
+With eight busy sites each on DPDK, an upper node takes 5.1 to 6.9 us a carrier-slot on that host, with 60% of the uplink refused. Sixty sites would need 2.1, so **that aim was missed,** and a thread is full at about 20.
 
 In a stretched run of 24 sites on a loaded Xeon, `perf` found no large part:
 

@@ -37,7 +37,7 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
       ->capture_default_str();
   command->add_flag_callback(
       "--no-bundles", [options] { options->launch.bundle = false; },
-      "Send every datagram as a UDP packet of its own, to measure what bundles save");
+      "Give servers UDP packets as a network would, to measure what bundles save");
   command
       ->add_option("--outside", options->outside,
                    "Leave this server or upper node to a program of your own; may be repeated")
