@@ -89,12 +89,24 @@ Trial Runs::play(const Size& size, int run) {
   return trials_[{size, run}] = trial;
 }
 
+void Runs::take_job() {
+  std::unique_lock lock(mutex_);
+  freed_.wait(lock, [this] { return free_ > 0; });
+  --free_;
+}
+
+void Runs::end_job() {
+  const std::scoped_lock lock(mutex_);
+  ++free_;
+  freed_.notify_one();
+}
+
 void Runs::for_each(int count, const std::function<bool(int)>& work) {
   std::atomic<int> end = count;
   parallel_for(count, jobs_, [&](int index, int /*thread*/) {
     if (index >= end) return;
-    free_.acquire();
-    const std::unique_ptr<Runs, void (*)(Runs*)> job(this, [](Runs* runs) { runs->free_.release(); });
+    take_job();
+    const std::unique_ptr<Runs, void (*)(Runs*)> job(this, [](Runs* runs) { runs->end_job(); });
     if (index < end && !work(index)) end = index;
   });
 }

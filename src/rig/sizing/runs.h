@@ -1,9 +1,9 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <map>
 #include <mutex>
-#include <semaphore>
 
 #include "rig/sizing/trial.h"
 
@@ -47,9 +47,14 @@ class Runs {
   void for_each(int count, const std::function<bool(int)>& work);
 
  private:
+  void take_job();
+  void end_job();
+
   Player player_;
   int jobs_;
-  std::counting_semaphore<> free_;
+  /// Not a std::counting_semaphore, which in GCC 12 can leave a thread asleep beside a free count.
+  int free_;
+  std::condition_variable freed_;
   std::mutex mutex_;
   std::map<std::pair<Size, int>, Trial> trials_;
 };
