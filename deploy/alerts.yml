@@ -143,6 +143,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has traffic, and none of it is acknowledged"
           description: "If its blocks are refused, its `refused_for_*` counters say why. Otherwise check the site's link, key, settings and clock."
+      - alert: RanpoolServerSick
+        expr: label_replace(count_values("server", (ranpool_sick_server > 0) - 1), "server", "server-$1", "server", "(.+)")
+        for: 10s
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} sites avoid {{ $labels.server }}, which loses or delays far more than other servers"
+          description: "Check its cable, port and host, or drain it. Sites take it back by themselves once it is well."
       - alert: RanpoolCellDecodesNothing
         # The gauge finds one carrier beside others that work. The rates find a site with too little traffic for it.
         expr: >-

@@ -13,5 +13,3 @@ Code that was built, measured and left out. The files here are not compiled.
 `memif_starts.patch` saves the rig's servers [under 1 us a carrier-slot](../roofline.md), and applies to commit 948093af. It was held back while a safety finding of the search was untraced.
 
 `slot_path.patch`, `faster_receiver.patch` and `tdd_admission.patch` are [speed work that did not land](../speed-left-out.md). They apply to the commit "Prove by views, run on through clock steps, and infer nothing from sheets".
-
-`sick_servers.patch` lets sites leave a sick server ([H81](../bugs/H81-sites-stay-with-a-lossy-server.md)), and has its own journal entry. It applies to commit 29c83771. It is unfinished: the search found that it takes an overloaded server for a sick one, and the mend for that has not been built or tested.

@@ -48,6 +48,7 @@ class BitSequenceGatherer {
   bool add(Arena& arena, const BitSequence& header, Bytes part);
   /// Empty until it is.
   Bytes whole() const { return buffer_ && missing_ == 0 ? Bytes(buffer_.data(), total_) : Bytes(); }
+  bool is_partial() const { return missing_ > 0; }
 
  private:
   Buffer buffer_;  ///< the string, and then a bit for each grain that has come

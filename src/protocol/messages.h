@@ -154,11 +154,16 @@ struct Probe {
 struct Presence {
   static constexpr std::uint8_t kType = 69;
   Slot heard = 0;
-  bool has_partner = false;   ///< it can reach another server, and so can acknowledge
-  bool caught_up = false;     ///< it has the site's soft state, and so may own the site
-  bool leaving = false;       ///< it is draining, and should be named only if there is no other
-  bool misses_upper = false;  ///< it does not hear the site's upper node, and so can free nothing
-  constexpr auto fields() { return std::tie(heard, has_partner, caught_up, leaving, misses_upper); }
+  bool has_partner = false;  ///< it can reach another server, and so can acknowledge
+  bool caught_up = false;    ///< it has the site's soft state, and so may own the site
+  bool leaving = false;      ///< it is draining, and should be named only if there is no other
+  std::uint8_t misses = 0;   ///< whom it is cut off from
+  constexpr auto fields() { return std::tie(heard, has_partner, caught_up, leaving, misses); }
+
+  static constexpr std::uint8_t kUpper = 1;    ///< the site's upper node, so that it can free nothing
+  static constexpr std::uint8_t kPartner = 2;  ///< the other server that the plan or probe named
+  constexpr bool misses_upper() const { return (misses & kUpper) != 0; }
+  constexpr bool misses_partner() const { return (misses & kPartner) != 0; }
 };
 
 /// Server. A block is admitted by a C-plane message instead.

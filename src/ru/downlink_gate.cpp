@@ -96,6 +96,8 @@ Nanos DownlinkGate::on_time() {
         turnover_.may_air(*gathering.context) || context_.planted(protocol::PlantedBug::kIgnoreSiteBoot);
     const int carriers = may_air ? context_.settings.carriers_per_site : 0;
     for (int eaxc = 0; eaxc < carriers; ++eaxc) air(slot, eaxc, gathering.carriers[eaxc].whole());
+    has_lost_part_ |=
+        std::ranges::any_of(gathering.carriers, [](const auto& one) { return one.is_partial(); });
     gathering = {};
   });
 }

@@ -32,6 +32,8 @@ class DownlinkGate {
   bool answer(const node::Datagram& datagram);
 
   Nanos on_time();
+  /// Whether only a part of some slot has come in time, since the last call.
+  bool take_loss() { return std::exchange(has_lost_part_, false); }
 
   struct Gathering {
     std::optional<protocol::SlotContext> context;
@@ -61,6 +63,7 @@ class DownlinkGate {
   MissingSubmissions missing_{context_};
   protocol::Outbox answers_;
   std::vector<DownlinkSection> sections_;
+  bool has_lost_part_ = false;
 };
 
 }  // namespace ranpool::ru

@@ -19,9 +19,10 @@ constexpr int kFailuresOnRetrial = 16;
 constexpr Slot kLongestRest = slot_at(millis(4000));
 constexpr Slot kShortestRest = slot_at(millis(25));
 
-PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll)
+PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner)
     : context_(context),
       roll_(roll),
+      examiner_(examiner),
       overdue_(static_cast<int>(4 + 2 * context.settings.fibre_delay / kSlotTime)),
       gone_(2 * overdue_) {
   const protocol::PoolMap map(context.settings);
@@ -42,6 +43,11 @@ void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Pr
                                           PlanHeader::kNoDelay);
   }
   if (presence.heard < slot_ - gone_) return;
+  // An echo was lost or held up. A longer gap is a silence, which has its own rule.
+  const Slot gap = presence.heard - candidate->last.heard;
+  if (pair().has(candidate->id) && candidate->on_trial_since == slot_at(kNever) && gap > kEchoSlots &&
+      gap < gone_)
+    examiner_.on_bad_result();
   candidate->last = presence;
   candidate->unanswered = 0;
   // Members get no probes.
@@ -75,20 +81,34 @@ PairChooser::Standing PairChooser::standing(std::size_t rank) const {
   const Candidate& candidate = candidates_[rank];
   if (slot_ < candidate.planless_until) return Standing::kPlanless;
   if (candidate.last.leaving) return Standing::kLeaving;
-  return candidate.plans_cut_off >= kCutOffPlans || slot_ < candidate.failing_until ? Standing::kPoor
-                                                                                    : Standing::kGood;
+  if (candidate.plans_cut_off >= kCutOffPlans || slot_ < candidate.failing_until) return Standing::kPoor;
+  if (examiner_.is_sick(candidate.id)) return Standing::kSick;
+  return is_cut_from_owner(rank) ? Standing::kAcrossCut : Standing::kGood;
+}
+
+// A new standby may never have met the owner, and is given the time to.
+bool PairChooser::is_cut_from_owner(std::size_t rank) const {
+  return rank == standby_ ? plans_split_ >= gone_ : rank != owner_ && candidates_[rank].last.misses_partner();
+}
+
+void PairChooser::watch_pair() {
+  const Candidate& standby = candidates_[standby_];
+  const int unanswered = std::max(candidates_[owner_].unanswered, standby.unanswered);
+  plans_split_ =
+      unanswered < overdue_ && standby.last.misses_partner() ? std::min(plans_split_ + 1, gone_) : 0;
+  examiner_.on_plan(pair());
 }
 
 bool PairChooser::compare_hearing() {
   bool any_hears = false;
   for (std::size_t rank = 0; rank < candidates_.size() && !any_hears; ++rank)
-    any_hears = is_fit(rank) && !candidates_[rank].last.misses_upper;
+    any_hears = is_fit(rank) && !candidates_[rank].last.misses_upper();
   for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
     Candidate& candidate = candidates_[rank];
-    const bool is_cut_off = any_hears && candidate.last.misses_upper && is_fit(rank);
+    const bool is_cut_off = any_hears && candidate.last.misses_upper() && is_fit(rank);
     candidate.plans_cut_off = is_cut_off ? std::min(candidate.plans_cut_off + 1, kCutOffPlans) : 0;
   }
-  if (!candidates_[owner_].last.misses_upper || !candidates_[standby_].last.misses_upper) return false;
+  if (!candidates_[owner_].last.misses_upper() || !candidates_[standby_].last.misses_upper()) return false;
   return any_hears || static_cast<std::uint64_t>(slot_ + context_.self.index()) % kAskOthersEvery <
                           static_cast<std::uint64_t>(gone_);
 }
@@ -100,7 +120,11 @@ void PairChooser::note_change(protocol::Pair before) {
     const bool was_on_trial = std::exchange(candidate.on_trial_since, slot_at(kNever)) != slot_at(kNever);
     if (pair().has(candidate.id)) {
       if (candidate.unanswered < overdue_) candidate.on_trial_since = slot_;
-    } else if (was_on_trial && candidate.unanswered >= gone_) {
+      if (candidate.fell_silent) examiner_.on_bad_result();
+      continue;
+    }
+    candidate.fell_silent = candidate.unanswered >= gone_ && candidate.last.heard != slot_at(kLongAgo);
+    if (was_on_trial && candidate.unanswered >= gone_) {
       candidate.backoff = std::clamp(2 * candidate.backoff, kShortestRest, kLongestRest);
       candidate.planless_until = slot_ + candidate.backoff;
     }
@@ -122,12 +146,13 @@ bool PairChooser::is_apart(std::size_t rank, std::size_t other) const {
 }
 
 std::size_t PairChooser::best_beside(std::size_t taken, std::size_t otherwise) const {
-  for (const Standing wanted : {Standing::kGood, Standing::kPoor, Standing::kLeaving, Standing::kPlanless}) {
-    for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
-      if (is_fit(rank) && standing(rank) == wanted && is_apart(rank, taken)) return rank;
-    }
+  std::optional<std::size_t> best;
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    if (!is_fit(rank) || !is_apart(rank, taken)) continue;
+    if (is_good(rank)) return rank;
+    if (!best || standing(rank) < standing(*best)) best = rank;
   }
-  return otherwise;
+  return best.value_or(otherwise);
 }
 
 // One server at a time, and only while the one that stays has all of the soft state.
@@ -171,7 +196,13 @@ void PairChooser::choose() {
 void PairChooser::probe(std::size_t rank, protocol::Outbox& outbox) const {
   if (rank == owner_ || rank == standby_) return;
   outbox.readdress(candidates_[rank].id);
-  outbox.add(protocol::Probe{slot_});
+  // Two servers that are asked about each other exchange beacons from then on, so the site asks only for
+  // cause.
+  if (plans_split_ > overdue_ || candidates_[rank].last.misses_partner()) {
+    outbox.add(protocol::PartnerProbe{slot_, pair().owner});
+  } else {
+    outbox.add(protocol::Probe{slot_});
+  }
   outbox.flush();
 }
 
@@ -182,10 +213,12 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
   if (std::ranges::all_of(candidates_, [&](const Candidate& any) { return any.unanswered >= overdue_; }))
     settled_from_ = slot + overdue_ + kEchoSlots;
   slot_ = slot;
+  watch_pair();
   const bool seeks_upper = compare_hearing();
   if (slot >= settled_from_) choose();
   if (pair() != before) {
     note_change(before);
+    if (!before.has(pair().owner) || !before.has(pair().standby)) plans_split_ = 0;
     context_.count(node::Counter::pair_changes);
     delay_from_owner_ = PlanHeader::kNoDelay;
   }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/outbox.h"
+#include "ru/examiner.h"
 #include "ru/site_roll.h"
 
 namespace ranpool::ru {
@@ -10,15 +11,17 @@ namespace ranpool::ru {
 /// Picks the site's owner and standby by whom it hears. The site alone decides, once a slot, so no two nodes
 /// have to agree. Silence is counted in plans sent, so that the site's own stall accuses nobody.
 ///
-/// A server that answers is also judged by its work: it is passed over while it gets no plans, decodes
-/// nothing, or alone misses the upper node.
+/// A server that answers is also judged by its work: it is passed over while it is sick, gets no plans,
+/// decodes nothing, alone misses the upper node, or is cut off from the owner.
 class PairChooser {
  public:
-  PairChooser(protocol::Context& context, const SiteRoll& roll);
+  PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner);
 
   void on_presence(const node::Datagram& datagram, const protocol::Presence& presence);
   /// The server has tried a whole block.
   void on_decoding(NodeId server, bool passed);
+  /// An attempt had no verdict by its deadline.
+  void on_miss() { examiner_.on_miss(); }
   /// Settles the pair for a new plan, and probes the servers that might join it.
   protocol::PlanHeader start_plan(Slot slot, protocol::Outbox& outbox);
   /// Before `start_plan`. A server with no partner acknowledges nothing, but can decode kept samples again,
@@ -35,11 +38,12 @@ class PairChooser {
     int failures = 0;       ///< of its decoder, less a few for each pass
     Slot failing_until = slot_at(kLongAgo);
     Slot on_trial_since = slot_at(kNever);  ///< it was taken for a probe's answer, and has echoed no plan yet
+    bool fell_silent = false;               ///< that is why it last left the pair
     Slot backoff = 0;
     Slot planless_until = slot_at(kLongAgo);
   };
   /// From the most welcome in a pair to the least. Any is better than no server.
-  enum class Standing : std::uint8_t { kGood, kPoor, kLeaving, kPlanless };
+  enum class Standing : std::uint8_t { kGood, kAcrossCut, kSick, kPoor, kLeaving, kPlanless };
 
   bool answers(std::size_t rank) const;
   bool is_fit(std::size_t rank) const;
@@ -50,6 +54,8 @@ class PairChooser {
   std::size_t best_beside(std::size_t taken, std::size_t otherwise) const;
   /// Returns whether to look for servers that hear the upper node.
   bool compare_hearing();
+  void watch_pair();
+  bool is_cut_from_owner(std::size_t rank) const;
   void note_change(protocol::Pair before);
   void move_off();
   void take_lone_owner();
@@ -58,12 +64,14 @@ class PairChooser {
 
   protocol::Context& context_;
   const SiteRoll& roll_;
+  Examiner& examiner_;
   std::vector<Candidate> candidates_;  ///< all servers, by rank
   int overdue_;                        ///< unanswered plans after which the site looks for another server
   int gone_;                           ///< and after which it takes one
   std::size_t owner_ = 0;
   std::size_t standby_ = 1;
   std::size_t swept_ = 0;
+  int plans_split_ = 0;  ///< in a row, while both of the pair answered and the standby missed the owner
   bool is_recalling_ = false;
   Slot slot_ = slot_at(kLongAgo);
   Slot settled_from_ = slot_at(kLongAgo);

@@ -19,7 +19,8 @@ class RadioUnit final : public node::Node {
                  32 * kMegabyte * settings.carriers_per_site + KeptSamples::arena_bytes(kept.size()),
                  kMegabyte * settings.carriers_per_site),
         custody_(context_, mac, kept),
-        chooser_(context_, custody_.roll()),
+        examiner_(context_, custody_.roll()),
+        chooser_(context_, custody_.roll(), examiner_),
         uplink_(context_, mac, radio, chooser_, custody_),
         clock_(context_),
         gate_(context_, clock_, custody_.run(), custody_.turnover(), radio),
@@ -48,7 +49,8 @@ class RadioUnit final : public node::Node {
     // A site that does not know the time has nothing to plan, air or report.
     if (!node::AirClock::is_set(now)) return tick;
     const Nanos wake = gate_.on_time();
-    return std::min({wake, uplink_.on_time(), custody_.on_time()});
+    if (gate_.take_loss()) examiner_.on_bad_result();
+    return std::min({wake, uplink_.on_time(), custody_.on_time(), examiner_.on_time()});
   }
 
  private:
@@ -62,6 +64,7 @@ class RadioUnit final : public node::Node {
             if (!is_plausible(context.slot)) return false;
             slot = context.slot;
             gathering = context.submitter == 0 ? nullptr : gate_.open(context, datagram);
+            if (context.submitter != 0 && gathering == nullptr) examiner_.on_bad_result();
             return true;
           });
         case fronthaul::kRealTimeControl: {
@@ -73,6 +76,8 @@ class RadioUnit final : public node::Node {
           return gathering == nullptr || gate_.on_bit_sequence(*gathering, payload);
         case Refusal::kType:
           return slot && for_each_entry<Refusal>(payload, [&](const auto& refusal) {
+                   if (refusal.cause == Refusal::Cause::kCores || refusal.cause == Refusal::Cause::kPort)
+                     examiner_.on_overload();
                    return uplink_.on_refusal(datagram, *slot, refusal);
                  });
         case Pace::kType:
@@ -89,6 +94,9 @@ class RadioUnit final : public node::Node {
         case Presence::kType:
           return for_each_entry<Presence>(
               payload, [&](const auto& presence) { chooser_.on_presence(datagram, presence); });
+        case ExamPing::kType:
+          return for_each_entry<ExamPing>(payload,
+                                          [&](const auto& ping) { examiner_.on_answer(datagram, ping); });
         default:
           return custody_.from_server(datagram.envelope.from, type, payload);
       }
@@ -97,6 +105,7 @@ class RadioUnit final : public node::Node {
 
   Context context_;
   Custody custody_;
+  Examiner examiner_;
   PairChooser chooser_;
   Uplink uplink_;
   ClockCheck clock_;

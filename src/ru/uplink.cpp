@@ -232,6 +232,7 @@ void Uplink::end(Attempt& attempt, End how, Nanos when) {
   attempt.foreseen = {};
   attempt.outcome.end = how;
   attempt.outcome.t = when;
+  if (how == End::kMissed) chooser_.on_miss();
   failing_.on_outcome(attempt.block.pusch.carrier, how);
   if (auto* counters = context_.host.carrier_counters(attempt.block.pusch.carrier))
     count_for_carrier(*counters, attempt.block.pusch, how);

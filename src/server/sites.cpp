@@ -10,6 +10,12 @@ constexpr Slot kPlanGapSlots = 4;
 constexpr Slot kQuietSlots = 4;
 constexpr std::size_t kEchoBytes = wire_size<protocol::Presence>() + fronthaul::kEcpriOverheadBytes;
 
+void hear(Site& site, Slot slot, NodeId partner) {
+  if (slot <= site.heard) return;
+  site.heard = slot;
+  site.partner = partner;
+}
+
 }  // namespace
 
 Sites::Sites(protocol::Context& context, const Peers& peers, Releaser& releaser, int lanes)
@@ -58,16 +64,16 @@ void Sites::send(Site& site, MutableBytes datagram, const Buffer& memory) {
   context_.host.send_in_place(datagram, memory);
 }
 
-void Sites::on_plan(Site& site, Slot slot) {
+void Sites::on_plan(Site& site, Slot slot, NodeId partner) {
   // Every attempt that was open before this server joined is planned again within one round of HARQ.
   if (slot > site.planned + kPlanGapSlots) site.behind_until = slot + context_.timing.open_slots;
   site.planned = std::max(site.planned, slot);
-  site.heard = std::max(site.heard, slot);
+  hear(site, slot, partner);
   if (site.heard >= site.echoed + kEchoSlots) to(site, context_.now + kSlotTime / 2);
 }
 
-void Sites::on_probe(Site& site, Slot slot) {
-  site.heard = std::max(site.heard, slot);
+void Sites::on_probe(Site& site, Slot slot, NodeId partner) {
+  hear(site, slot, partner);
   to(site);
 }
 
@@ -78,8 +84,10 @@ void Sites::on_missing_soft_state(Site& site) {
 void Sites::echo(Site& site) const {
   if (site.heard <= site.echoed) return;
   const bool caught_up = site.planned >= site.behind_until && site.heard <= site.planned + kPlanGapSlots;
-  site.outbox.add(protocol::Presence{site.heard, peers_.any_up(), caught_up, leaving_,
-                                     releaser_.misses_upper_of(site.index)});
+  protocol::Presence presence{site.heard, peers_.any_up(), caught_up, leaving_};
+  if (releaser_.misses_upper_of(site.index)) presence.misses |= protocol::Presence::kUpper;
+  if (peers_.is_cut_from(site.partner)) presence.misses |= protocol::Presence::kPartner;
+  site.outbox.add(presence);
   site.echoed = site.heard;
   releaser_.keep_in_touch(site.index);
 }

@@ -18,6 +18,7 @@ struct Site {
   /// By carrier: its slots that were shed since one was last admitted.
   std::array<std::uint8_t, protocol::Settings::kMaxCarriersPerSite> downlink_waited = {};
   NodeId heard_owner = {};         ///< another server that is its owner and answers it, by its latest plan
+  NodeId partner = {};             ///< the other server in its latest plan or probe
   std::uint32_t record_bytes = 0;  ///< that it has asked to send, for its next plan
   bool listed = false;
   Slot heard = slot_at(kLongAgo);       ///< its latest plan or probe
@@ -53,8 +54,8 @@ class Sites {
   }
   /// Sends a downlink datagram that a job has written, and with it what waits, if there is room.
   void send(Site& site, MutableBytes datagram, const Buffer& memory);
-  void on_plan(Site& site, Slot slot);
-  void on_probe(Site& site, Slot slot);
+  void on_plan(Site& site, Slot slot, NodeId partner);
+  void on_probe(Site& site, Slot slot, NodeId partner);
   /// A plan named soft state that is not here.
   static void on_missing_soft_state(Site& site);
   void set_leaving(bool leaving) { leaving_ = leaving; }

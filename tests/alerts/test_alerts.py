@@ -31,7 +31,7 @@ HEALTHY: Series = {
 }
 STOPPED: Series = {"acked_total": 0, "delivered_total": 0}
 # These add up all nodes. Other faults are played side by side, which is quicker.
-OF_THE_POOL = {"MissingDeadlines", "DeliveryStalled", "Refusing"}
+OF_THE_POOL = {"ServerSick", "MissingDeadlines", "DeliveryStalled", "Refusing"}
 
 # The alerts that each fault raises, and no others.
 FAULTS: list[tuple[str, Series]] = [
@@ -51,6 +51,7 @@ FAULTS: list[tuple[str, Series]] = [
     ("KeptMemoryFull", {"refused_kept_total": 10}),
     ("KeptMemoryFull", {"attempts_not_kept_total": 10}),
     ("ThirdCopyDoesNotDecode", {"recalls_failed_total": 10}),
+    ("ServerSick", {"sick_server": 4}),
     ("NodeDown", {"up": 0}),
     ("NetworkFault", {"narrow_paths": 1}),
     ("SingleCopy", {"code_blocks_decoded_total": 0}),

@@ -155,6 +155,27 @@ TEST(Network, ImpairmentsHappenAtTheirRatesAndOnTheirLinks) {
   EXPECT_NEAR(astray, copies * 0.1, 200);
 }
 
+TEST(Network, AnImpairmentThatNamesNodesSparesTheRest) {
+  Event impair = during_first_second(Event::Action::kImpair);
+  impair.links = Event::Links::kAll;
+  impair.nodes = {kOwner};
+  impair.loss = 1;
+  impair.gbps = 0.1;
+  Net net({impair});
+  EXPECT_EQ(net.send(kStandby, kSite).at(0).at, Net().send(kStandby, kSite).at(0).at);
+  EXPECT_TRUE(net.send(kOwner, kSite).empty());
+  EXPECT_TRUE(net.send(kStandby, kOwner).empty());
+  const auto copies = net.send(kSite, kOwner, 0, kStandby);
+  ASSERT_EQ(copies.size(), 1U);
+  EXPECT_EQ(copies[0].to, kStandby);
+
+  impair.loss = 0;
+  for (const NodeId slowed : {kOwner, kSite}) {
+    impair.nodes = {slowed};
+    EXPECT_NEAR(Net({impair}).send(kSite, kOwner).at(0).at, micros(500 + 75), 10);
+  }
+}
+
 TEST(Network, ReplayDeliversOldCopiesDuringItsWindow) {
   Event replay;
   replay.action = Event::Action::kReplay;

@@ -5,6 +5,7 @@ namespace {
 
 using protocol::Pair;
 using protocol::PlanHeader;
+using protocol::Presence;
 
 class PairChoice : public PlayedPool {
  protected:
@@ -96,17 +97,28 @@ TEST_F(PairChoice, AnyTwoServersThatComeBackAreFound) {
 }
 
 TEST_F(PairChoice, APairThatAloneMissesTheUpperNodeIsLeft) {
-  answers[kOwner].misses_upper = answers[kStandby].misses_upper = true;
+  answers[kOwner].misses = answers[kStandby].misses = Presence::kUpper;
   answers[kSpare].caught_up = true;
   EXPECT_EQ(plan_after(millis(100)).pair.owner, kSpare);
-  answers[kOwner].misses_upper = answers[kStandby].misses_upper = false;
+  answers[kOwner].misses = answers[kStandby].misses = 0;
   EXPECT_EQ(plan_after(millis(20)).pair, (Pair{kOwner, kStandby}));
+}
+
+TEST_F(PairChoice, AStandbyThatIsCutOffFromTheOwnerIsReplacedByOneThatIsNot) {
+  answers[kStandby].misses = answers[kSpare].misses = Presence::kPartner;
+  EXPECT_EQ(plan_after(millis(20)).pair, (Pair{kOwner, kStandby}));
+  EXPECT_EQ(stage.sent<protocol::PartnerProbe>().back().partner, kOwner);
+  answers[kSpare].misses = 0;
+  EXPECT_EQ(plan_after(millis(50)).pair, (Pair{kOwner, kSpare}));
+  EXPECT_EQ(changes(), 1);
+  answers[kStandby].misses = 0;
+  EXPECT_EQ(plan_after(millis(5)).pair, (Pair{kOwner, kStandby}));
 }
 
 TEST_F(PairChoice, AnUpperNodeThatIsAwayForAllChangesNothing) {
   for (const bool is_away : {true, false}) {
     for (auto& [server, answer] : answers) {
-      answer.misses_upper = is_away;
+      answer.misses = is_away ? Presence::kUpper : 0;
       stage.run_for(millis(3));
     }
     stage.run_for(millis(200));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/exam_messages.h"
 #include "support/stage.h"
 
 namespace ranpool::ru {
@@ -22,6 +23,7 @@ class PlayedPool : public testing::Test {
       if (!answers.contains(to)) return false;
       for (const auto& plan : packet.entries<protocol::PlanHeader>()) answer(to, plan.slot);
       for (const auto& probe : packet.entries<protocol::Probe>()) answer(to, probe.slot);
+      for (const auto& probe : packet.entries<protocol::PartnerProbe>()) answer(to, probe.slot);
       return false;
     };
     stage.start(kSite);

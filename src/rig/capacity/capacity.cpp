@@ -22,7 +22,7 @@ void check_scalable(const Scenario& scenario) {
   for (const Event& event : scenario.events) {
     if (!event.sites.empty() && std::ssize(event.sites) < scenario.settings.sites)
       refuse(fmt::format("the event at {:g} s is not for `sites: all`", seconds(event.start)));
-    if (event.gbps && event.links == Event::Links::kAll)
+    if (event.gbps && event.nodes.empty() && event.links == Event::Links::kAll)
       refuse(
           fmt::format("the event at {:g} s gives one rate to the fronthaul, which grows with them, and to "
                       "the ports, which do not",
@@ -44,7 +44,8 @@ Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed) {
   for (std::size_t i = 0; i < scenario.events.size(); ++i) {
     if (std::ssize(scenario.events[i].sites) == scenario.settings.sites)
       overrides.push_back(fmt::format("events.{}.sites=all", i));
-    if (const Event& event = scenario.events[i]; event.gbps && event.links == Event::Links::kFronthaul)
+    if (const Event& event = scenario.events[i];
+        event.gbps && event.nodes.empty() && event.links == Event::Links::kFronthaul)
       overrides.push_back(fmt::format("events.{}.gbps={}", i, *event.gbps * sites / scenario.settings.sites));
   }
   // By way of its text, so that it gets every check that a user's would.

@@ -14,6 +14,9 @@ using Action = Event::Action;
 /// A site should keep away from a server for this long after it was last cut off.
 constexpr Nanos kRemembered = millis(1000);
 
+/// A site should have left a sick server after this long.
+constexpr Nanos kToLeave = millis(50);
+
 /// A site's slot needs the site and servers, and never the upper layers.
 bool cuts_a_slots_path(const Event& partition, NodeId site, int servers) {
   const auto servers_among = [](const std::vector<NodeId>& side) {
@@ -51,7 +54,7 @@ Excuses::Excuses(const Scenario& scenario, const RunFacts& facts, const NodeNote
 }
 
 // A block needs two servers in different failure domains, which reach each other and the site.
-bool Excuses::leaves_two_servers(NodeId site, Nanos time) const {
+bool Excuses::leaves_two_servers(NodeId site, Nanos time, std::span<const NodeId> sick) const {
   std::vector<const Event*> active;
   for (const Partition& partition : partitions_) {
     if (partition.event->active_at(time)) active.push_back(partition.event);
@@ -67,7 +70,9 @@ bool Excuses::leaves_two_servers(NodeId site, Nanos time) const {
       return fault.node == server && fault.action != Action::kClock && fault.start <= time &&
              time < fault.end;
     };
-    if (!talk(site, server) || std::ranges::any_of(facts_.faults, is_away)) continue;
+    if (!talk(site, server) || std::ranges::any_of(facts_.faults, is_away) ||
+        std::ranges::count(sick, server) > 0)
+      continue;
     const auto is_partner = [&](NodeId other) {
       return scenario_.settings.apart(server, other) && talk(server, other);
     };
@@ -75,6 +80,12 @@ bool Excuses::leaves_two_servers(NodeId site, Nanos time) const {
     reached.push_back(server);
   }
   return false;
+}
+
+bool Excuses::can_avoid(const Event& impairment, NodeId site, Nanos time) const {
+  if (impairs(impairment, site)) return false;
+  if (std::ranges::count(impairment.nodes, NodeKind::kServer, &NodeId::kind) == 0) return true;
+  return time >= impairment.start + kToLeave && leaves_two_servers(site, time, impairment.nodes);
 }
 
 Excuse Excuses::of(NodeId site, Slot slot) const {
@@ -100,7 +111,7 @@ Excuse Excuses::of(NodeId site, Slot slot) const {
   double most_lost = 0;
   for (std::size_t index = 0; index < scenario_.events.size(); ++index) {
     const Event& event = scenario_.events[index];
-    if (!meanwhile(event)) continue;
+    if (lost_share(event) == 0 || !meanwhile(event) || can_avoid(event, site, from - kAftermath)) continue;
     if (is_a_cut(event)) return {.outage = true};
     if (lost_share(event) <= most_lost || of_switch_.plays_loss.contains(event.start)) continue;
     most_lost = lost_share(event);

@@ -35,7 +35,8 @@ class Excuses {
     bool is_news = true;  ///< the same nodes had not been cut off just before
   };
 
-  bool leaves_two_servers(NodeId site, Nanos time) const;
+  bool leaves_two_servers(NodeId site, Nanos time, std::span<const NodeId> sick = {}) const;
+  bool can_avoid(const Event& impairment, NodeId site, Nanos time) const;
 
   const Scenario& scenario_;
   const RunFacts& facts_;

@@ -56,6 +56,8 @@ bool cuts(const Event& partition, NodeId from, NodeId to) {
   return separates(partition, from, to) || (!partition.one_way && separates(partition, to, from));
 }
 
+bool impairs(const Event& event, NodeId node) { return event.nodes.empty() || has(event.nodes, node); }
+
 void apply_damage(std::uint64_t damage, MutableBytes datagram) {
   if (damage == 0 || datagram.empty()) return;
   Random random(damage);
@@ -134,11 +136,13 @@ Links::Port* Router::port_of(NodeId node) {
   return static_cast<std::size_t>(node.index()) < ports.size() ? &ports[node.index()] : nullptr;
 }
 
-Link::Rate Router::rate_of(double gbps, bool fronthaul, Nanos now) const {
+Link::Rate Router::rate_of(double gbps, bool fronthaul, NodeId node, Nanos now) const {
   Link::Rate rate{gbps};
   for (const Event* event : impairments_) {
     if (!event->gbps || !event->active_at(now) || !hits(*event, fronthaul) || *event->gbps >= rate.gbps)
       continue;
+    // With no nodes, it slows the shared link, and not each site's own.
+    if (event->nodes.empty() ? fronthaul && node : !has(event->nodes, node)) continue;
     rate.gbps = *event->gbps;
     rate.until = event->end;
   }
@@ -146,15 +150,16 @@ Link::Rate Router::rate_of(double gbps, bool fronthaul, Nanos now) const {
 }
 
 std::optional<Nanos> Router::cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now) {
-  const Link::Rate rate = node.kind() == NodeKind::kSite ? Link::Rate{scenario_->settings.site_gbps}
-                                                         : rate_of(scenario_->settings.port_gbps, false, now);
+  const Link::Rate rate = node.kind() == NodeKind::kSite
+                              ? rate_of(scenario_->settings.site_gbps, true, node, now)
+                              : rate_of(scenario_->settings.port_gbps, false, node, now);
   if (const auto passage = link.carry(bytes, now, rate, kPortBufferBytes)) return passage->leaves;
   ++stats_.port_dropped;
   return std::nullopt;
 }
 
 std::optional<Nanos> Router::cross_shared(bool uplink, std::size_t bytes, Nanos now) {
-  const Link::Rate rate = rate_of(scenario_->settings.link_gbps, true, now);
+  const Link::Rate rate = rate_of(scenario_->settings.link_gbps, true, {}, now);
   Link& link = uplink ? links_->uplink_ : links_->downlink_;
   const auto passage = link.carry(bytes, now, rate, scenario_->switch_buffer_bytes);
   if (!passage) {
@@ -174,8 +179,10 @@ void Router::deliver(NodeId from, NodeId to, std::size_t bytes, Nanos now, Nanos
   const bool fronthaul = crosses_fronthaul(from, to);
   const std::size_t first = deliveries_.size();
   deliveries_.push_back({to, at});
-  for (const Event* event : impairments_)
-    if (event->active_at(now) && hits(*event, fronthaul)) impair(*event, bytes, first);
+  for (const Event* event : impairments_) {
+    if (event->active_at(now) && hits(*event, fronthaul) && (impairs(*event, from) || impairs(*event, to)))
+      impair(*event, bytes, first);
+  }
   if (!fronthaul) return;
   for (const Event* event : replays_) {
     const Nanos again = at + event->age;

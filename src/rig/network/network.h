@@ -20,6 +20,9 @@ constexpr bool crosses_fronthaul(NodeId from, NodeId to) {
   return from.kind() == NodeKind::kSite || to.kind() == NodeKind::kSite;
 }
 
+/// Whether an `impair` event meets the packets from and to this node, whoever is at the other end.
+bool impairs(const Event& event, NodeId node);
+
 /// Of the packets that an event meets, those that it loses, corrupts or misroutes.
 inline double lost_share(const Event& event) {
   return event.action == Event::Action::kImpair ? event.loss + event.corrupt + event.misroute : 0;
@@ -88,7 +91,7 @@ class Router {
 
  private:
   Links::Port* port_of(NodeId node);
-  Link::Rate rate_of(double gbps, bool fronthaul, Nanos now) const;
+  Link::Rate rate_of(double gbps, bool fronthaul, NodeId node, Nanos now) const;
   std::optional<Nanos> cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now);
   std::optional<Nanos> cross_shared(bool uplink, std::size_t bytes, Nanos now);
   void deliver(NodeId from, NodeId to, std::size_t bytes, Nanos now, Nanos at);

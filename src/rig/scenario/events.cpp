@@ -62,6 +62,7 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
       key("one_way", e.one_way, Flag{});
       break;
     case Action::kImpair:
+      key("nodes", e.nodes, nodes);
       key("links", e.links, Choice{"fronthaul", "pool", "all"});
       key("loss", e.loss, kShare);
       key("duplicate", e.duplicate, kShare);
@@ -171,6 +172,7 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   if (event.action == Action::kSurge || event.action == Action::kFade) {
     for (int site = 0; site < scenario.settings.sites; ++site) event.sites.push_back(site);
   }
+  if (event.action == Action::kImpair && values.contains("nodes")) event.links = Event::Links::kAll;
   Nanos length = 0;
   event_keys(event, length, scenario.settings, form::reader(values));
   event.end = length > 0 ? event.start + length : end_without_length(event, scenario);
@@ -188,6 +190,8 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   if (event.action == Action::kDrain && !on_a_server(event)) {
     values.at("node").fail("only a server can be drained");
   }
+  if (event.action == Action::kImpair && std::ranges::count(event.nodes, NodeId::the_switch()) > 0)
+    values.at("nodes").fail("every packet crosses the switch, so leave `nodes` out to impair them all");
   if (is_of_the_map(event.action)) check_map_event(event, values);
   for (const NodeId node : event.from) {
     if (std::ranges::find(event.nodes, node) == event.nodes.end()) continue;

@@ -135,6 +135,9 @@ class FaultDraw {
     fault.misroute = rate(0.3);
     if (dice_.chance(0.6)) fault.jitter = dice_.span(micros(20), millis(5));
     if (dice_.chance(0.2)) fault.gbps = dice_.pick({0.1, 0.5, 2.0});
+    // With dice of its own, so that the rest of the schedule does not depend on it.
+    if (Dice dice(mix(scenario_.seed, fault.end)); dice.chance(0.5))
+      fault.nodes = {FaultDraw(scenario_, dice).any_node()};
   }
 
   /// Some overlap, some are called off half way, and some ask for more than the pool can spare.

@@ -50,6 +50,10 @@ class Peers {
   bool is_reachable(NodeId server) const {
     return knows(server) && !is_absent(server) && peer(server).state.hears_me;
   }
+  /// One of the two has given the other up.
+  bool is_cut_from(NodeId server) const {
+    return server && knows(server) && (is_down(server) || !peer(server).state.hears_me);
+  }
   /// Reachable, and in another failure domain.
   bool can_hold(NodeId server) const {
     return is_reachable(server) && context_.settings.apart(context_.self, server);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/prefetch.h"
+#include "protocol/exam_messages.h"
 #include "protocol/measurement_messages.h"
 
 namespace ranpool::server {
@@ -82,9 +83,20 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
           // A server whose clock is too far out to take the site's plans stands aside.
-          if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot);
+          if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot, {});
           return true;
         });
+      case protocol::PartnerProbe::kType:
+        return for_each_entry<protocol::PartnerProbe>(payload, [&](const auto& probe) {
+          if (!probe.partner || !parts_.peers.knows(probe.partner)) return false;
+          if (!is_in_window(probe.slot)) return true;
+          parts_.peers.work_with(probe.partner);
+          parts_.sites.on_probe(*site, probe.slot, probe.partner);
+          return true;
+        });
+      case protocol::ExamPing::kType:
+        return for_each_entry<protocol::ExamPing>(
+            payload, [&](const auto& ping) { parts_.sites.to(*site).add(ping); });
       default:
         return false;
     }
@@ -126,7 +138,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .missing_entries = header.total};
   parts_.peers.work_with(slot.partner);
   if (header.total > 0) parts_.peers.assure(slot.partner);
-  parts_.sites.on_plan(site, header.slot);
+  parts_.sites.on_plan(site, header.slot, slot.partner);
   if (header.total == 0) admission_.on_plan(slot);
   return &slot;
 }

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "rig/sim/simulator.h"
-#include "support/open_bug.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {
@@ -120,7 +119,6 @@ TEST(LossyServer, ExcusesNoLateness) {
 TEST(LossyServer, IsLeftByItsSites) {
   const Report report = with_a_lossy_server();
   ASSERT_GT(report.json["uplink"]["slots_admitted"], 10'000);
-  const test::OpenBug open_bug("H81");
   EXPECT_EQ(report.exit_status, 0);
   EXPECT_GE(real(report, "uplink", "on_time_share"), 0.995);
 }

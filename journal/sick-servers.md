@@ -1,0 +1,58 @@
+# Sick servers, and a pool that splits
+
+Figures are simulated, one run each, unless said otherwise.
+
+## The problem
+
+A site left a server only for silence, so one that lost a tenth of its packets did more harm than a dead one ([H81](bugs/H81-sites-stay-with-a-lossy-server.md)).
+When the pool split, pairs across the cut stayed, and both members sent the downlink.
+
+## The rule
+
+Results alone cannot convict. Only the owner has many, so loss on the site's own link looks the same as a sick owner. Bad results therefore start an exam, in which the pair and two others get the same pings.
+A server fails with 12 lapses more than three times the others' median. The 12 came from a Poisson estimate of shared loss, and was not swept. The median lets two sick servers be found at once.
+A retrial is another exam, so it risks no slot.
+
+Two designs were weighed and not built. Counting the datagrams that already flow costs nothing, but has no third server to compare, and no harmless retrial. A probe with each plan never meets a fault that keeps step with the slots.
+The older rules (no plans, a failing decoder, no upper node) stay, since a ping sees none of those faults.
+
+## What was tried
+
+24 sites on four servers, for 0.2 s. The figures are the share of slots on time.
+
+| step | cut for 70 us in 730 | random loss of 10%, two seeds | what was wrong |
+| --- | --- | --- | --- |
+| no exam | 0.9756 | not run | |
+| a ping every 309 us | 0.9964 | 0.9951, 0.9926 | too slow |
+| every 73 us while one server alone loses, and a partial downlink slot as a cause | 0.9976 | 0.9962, 0.9962 | an exam that is counted in rounds ended between bursts 5 ms apart |
+| exams counted in time | 0.9976 | 0.9953, 0.9947 | an overloaded pool of two small servers was later in six seeds of six |
+| every 1309 us until there is a miss or a suspect | 0.9979 | 0.9971, 0.9960 | 250 sites that overloaded three small servers found one sick 119 times |
+
+The wrong guess was that overload makes all servers equally late. So for 25 ms after a refusal for cores or a port, a site counts only pings that are lost. A server that stalls in an overloaded pool is then not left.
+
+That moved nobody, but the pings still harmed pools that had no sick server. These are the means of three to eight seeds, with the worst in brackets.
+
+| step | cut for 70 us in 730: on time | stalled for 0.9 ms in 1.3: blank | 250 sites overload three servers: blank |
+| --- | --- | --- | --- |
+| no exam | 0.9805, one seed | 0.42%, one seed | 8.6% |
+| as above | 0.9974 (0.9967) | 0.21% (0.51%) | 11.9% |
+| an exam only once bad results have recurred for 3 ms | 0.9959 (0.9949) | 0.38% (1.01%) | 8.6%, with no exam |
+| one miss is enough again; one pace of 250 to 375 us, at random | 0.9972 (0.9964) | 0.07% (0.22%) | not run |
+| lateness counts half, and only from a quarter of the pings | 0.9976 (0.9966), on new seeds | 0.09% (0.13%) | 8.6%, with no exam |
+
+- The 3 ms are what keeps the examiner out of ordinary life. A quiet pool, a crash with a restart, one stall of 3 ms and five kinds of overload started no exam on three seeds each, and sent as many datagrams as before, with the same results. For that, no message has grown either.
+- The slow pace of 1309 us was meant to keep step with nothing, and was within 1% of the stalls' period. That is the likely cause of the 1.01%: the pace was changed with the rule for misses, but that case has no miss.
+- Live, in time stretched ten times on a host with four runnable threads a core, a site convicted a server in 2 of 60 plays that made none sick, for 12 of 95 and 14 of 72 late pings. That led to the last step. After it, none of 60 did.
+- Stalls of 0.7 ms in every 1 ms keep step with the echoes. One site of four then had no bad result, and stayed, with no slot late or blank.
+- Under 5% loss on every link nobody moves, and as many slots are on time as before, but the exams add 45% to the datagrams.
+
+## A split
+
+A server's echo says whether it is cut off from the other server of the plan or probe. Probes name the owner only once the pair is split, since two servers that were asked about each other exchange beacons for good.
+With ten servers split five and five, one seed refused 3.2% and sent 11.3 Gbit/s of downlink before. Six seeds now refuse up to 0.8%, and send up to 8.2 Gbit/s.
+It has a cost. With two of 14 servers cut off one way, refusals rose from 0.05% to 2.3%, mostly for the link. The likely cause is that the small part has only its own share. Moving its sites to the larger part was not tried.
+
+## The search
+
+Half of the search's `impair` events now name a node. Of 3,000 schedules from seed 26100000, two failed, and both fail in the same way without the examiner: 26100146 named a false gap, and 26101448 left a site without downlink.
+Before the last step, three of 3,000 from seed 26000000 were late, and no other failed. Two are late without the examiner too. The third, a surge with a crash, is not, but on eight other seeds both builds were as late.

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ranpool::protocol {
+
+/// From a site that compares servers. The shard that serves the site sends it back at once.
+struct ExamPing {
+  static constexpr std::uint8_t kType = 190;
+  Nanos sent = 0;  ///< by the site's clock
+  constexpr auto fields() { return std::tie(sent); }
+};
+
+/// From a site whose pair is split: a Probe that also asks whether the server reaches `partner`.
+struct PartnerProbe {
+  static constexpr std::uint8_t kType = 191;
+  Slot slot = 0;
+  NodeId partner = {};
+  constexpr auto fields() { return std::tie(slot, partner); }
+};
+
+}  // namespace ranpool::protocol

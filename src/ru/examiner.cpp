@@ -1,0 +1,228 @@
+#include "ru/examiner.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "protocol/pool_map.h"
+
+namespace ranpool::ru {
+namespace {
+
+// The bad results of one crash or one stall come within this time, and start no exam.
+constexpr Nanos kOneEvent = millis(3);
+constexpr Nanos kTroubleIsForgotten = millis(100);
+constexpr Nanos kPingEvery = micros(250);
+// While one server alone loses pings. One that is only late may be overloaded, and is not pressed.
+constexpr Nanos kPressEvery = micros(60);
+constexpr int kPressedRounds = 32;
+// Twice the longest time between a busy shard's polls.
+constexpr Nanos kLongestWait = micros(400);
+// A server fails with this many lapses more than a multiple of the others'. See journal/sick-servers.md.
+constexpr int kMargin = 12;
+constexpr int kMultiple = 3;
+// An exam goes on while some server gains a lapse on the others this often.
+constexpr Nanos kTimePerLapse = millis(7);
+constexpr Nanos kLongestExam = millis(80);
+constexpr int kRoundsToPass = 56;
+// Under a fault that all share, pings are only more load.
+constexpr Nanos kBetweenExams = millis(8);
+constexpr Nanos kOverloadLasts = millis(25);
+constexpr Nanos kShortestRest = millis(100);
+constexpr Nanos kLongestRest = millis(4000);
+
+}  // namespace
+
+Examiner::Examiner(protocol::Context& context, const SiteRoll& roll)
+    : context_(context),
+      roll_(roll),
+      outbox_(context, NodeId::server(0)),
+      patience_(2 * context.settings.fibre_of(context.self.index()) + kLongestWait),
+      random_(context.self.raw()),
+      records_(context.settings.servers) {
+  const protocol::PoolMap map(context.settings);
+  for (const NodeId server : map.ranking(context.self.index())) ranking_.push_back(server);
+  seats_.reserve(kSeats);
+  open_.reserve(patience_ / kPressEvery + 2);
+  publish();
+}
+
+void Examiner::on_bad_result() {
+  if (age_ < overloaded_until_) return;
+  if (std::exchange(last_trouble_, age_) < age_ - kTroubleIsForgotten) trouble_began_ = age_;
+  has_cause_ |= age_ > trouble_began_ + kOneEvent;
+}
+
+void Examiner::on_overload() { overloaded_until_ = age_ + kOverloadLasts; }
+
+void Examiner::seat(NodeId server) {
+  if (seats_.size() < kSeats && (!roll_.exists() || roll_.has(server)) &&
+      std::ranges::find(seats_, server, &Seat::server) == seats_.end())
+    seats_.push_back({server});
+}
+
+void Examiner::on_plan(protocol::Pair pair) {
+  age_ += kSlotTime;
+  if (!seats_.empty() || age_ < next_exam_) return;
+  if (!std::exchange(has_cause_, false) && age_ < next_retrial_) return;
+  seat(pair.owner);
+  seat(pair.standby);
+  if (age_ >= next_retrial_) {
+    const auto due = std::ranges::min_element(records_, {}, &Record::retrial);
+    const NodeId server = NodeId::server(static_cast<int>(due - records_.begin()));
+    if (roll_.exists() && !roll_.has(server)) *due = {};
+    seat(server);
+    publish();
+  }
+  for (const NodeId server : ranking_) {
+    if (!is_sick(server)) seat(server);
+  }
+  context_.count(node::Counter::exams);
+  rounds_ = 0;
+  exam_began_ = age_;
+  next_ping_ = context_.now;
+}
+
+void Examiner::on_answer(const node::Datagram& datagram, const protocol::ExamPing& ping) {
+  const auto seat = std::ranges::find(seats_, datagram.envelope.from, &Seat::server);
+  if (seat == seats_.end()) return;
+  seat->heard = datagram.arrived;
+  const auto round = std::ranges::find(open_, ping.sent, &Round::sent);
+  if (round != open_.end() && datagram.arrived <= round->sent + patience_) {
+    round->answered[seat - seats_.begin()] = true;
+  } else {
+    ++seat->late;
+  }
+}
+
+// One silence, however long, is a crash or a stall. It says nothing of the server once that is back.
+void Examiner::score(const Round& round) {
+  ++rounds_;
+  for (std::size_t place = 0; place < seats_.size(); ++place) {
+    Seat& seat = seats_[place];
+    if (round.answered[place]) {
+      seat.lost = seat.lapses - seat.late;
+      seat.same_fault_until = kLongAgo;
+      continue;
+    }
+    ++seat.lapses;
+    seat.last_lapse = rounds_;
+    const bool is_silent = seat.same_fault_until != kLongAgo && seat.heard <= round.sent - 3 * kPingEvery;
+    if (round.sent < seat.same_fault_until || is_silent) continue;
+    ++seat.faults;
+    seat.same_fault_until = round.sent + kPingEvery;
+  }
+}
+
+std::optional<int> Examiner::usual_lapses(const Seat& judged) const {
+  // Of up to three, the upper median is the second lowest.
+  static_assert(kSeats <= 4);
+  std::optional<int> lowest;
+  std::optional<int> second;
+  for (const Seat& other : seats_) {
+    if (&other == &judged || other.heard == kLongAgo) continue;
+    if (lowest) second = std::max(*lowest, std::min(other.lapses, second.value_or(other.lapses)));
+    lowest = std::min(other.lapses, lowest.value_or(other.lapses));
+  }
+  return second ? second : lowest;
+}
+
+int Examiner::evidence(const Seat& seat) const {
+  return exam_began_ < overloaded_until_ ? std::min(seat.lost, seat.faults) : seat.faults;
+}
+
+// A busy host holds up any process now and then, so lateness counts half, and only if it is common.
+int Examiner::proof(const Seat& seat) const {
+  return std::max(std::min(seat.lost, seat.faults), 4 * seat.lapses >= rounds_ ? evidence(seat) / 2 : 0);
+}
+
+bool Examiner::judge() {
+  const Nanos lasted = age_ - exam_began_;
+  bool goes_on = lasted < kTimePerLapse;
+  for (const Seat& seat : seats_) {
+    const std::optional<int> usual = usual_lapses(seat);
+    if (!usual) continue;
+    const bool is_retried = records_[seat.server.index()].retrial <= age_;
+    if (is_sick(seat.server) && !is_retried) continue;
+    const int lapses = is_retried ? seat.lapses : evidence(seat);
+    if ((is_retried ? lapses : proof(seat)) >= kMargin + kMultiple * *usual) {
+      fail(seat, *usual);
+      // Another may be sick too, and keeps its count.
+      goes_on = true;
+    } else if (!is_retried) {
+      goes_on |= lapses - 2 * *usual >= lasted / kTimePerLapse;
+    } else if (rounds_ >= kRoundsToPass && lapses <= 1 + 2 * *usual) {
+      pass(seat.server);
+    } else if (lasted < kLongestExam) {
+      goes_on = true;
+    } else {
+      fail(seat, *usual);
+    }
+  }
+  return goes_on && lasted < kLongestExam;
+}
+
+// It varies at random, so that pings keep step with no fault.
+Nanos Examiner::ping_interval() {
+  const bool presses = std::ranges::any_of(seats_, [&](const Seat& seat) {
+    const std::optional<int> usual = usual_lapses(seat);
+    return usual && !is_sick(seat.server) && seat.lost > kMultiple * *usual &&
+           rounds_ < seat.last_lapse + kPressedRounds;
+  });
+  const Nanos least = presses ? kPressEvery : kPingEvery;
+  return least + static_cast<Nanos>(random_() % (least / 2));
+}
+
+void Examiner::fail(const Seat& seat, int usual) {
+  if (!is_sick(seat.server)) {
+    context_.count(node::Counter::servers_found_sick);
+    context_.host.log(true, fmt::format("{} is sick, and is avoided: it lost or delayed {} of {} pings, and "
+                                        "other servers {}",
+                                        seat.server.name(), seat.lapses, rounds_, usual));
+  }
+  Record& record = records_[seat.server.index()];
+  const bool is_relapse = age_ < record.failed + 2 * kLongestRest;
+  const Nanos rest = is_relapse ? std::min(2 * record.rest, kLongestRest) : kShortestRest;
+  record = {.retrial = age_ + rest, .rest = rest, .failed = age_};
+  publish();
+}
+
+void Examiner::pass(NodeId server) {
+  records_[server.index()].retrial = kNever;
+  context_.host.log(false, fmt::format("{} answers as well as the others again", server.name()));
+  publish();
+}
+
+void Examiner::publish() {
+  next_retrial_ = std::ranges::min_element(records_, {}, &Record::retrial)->retrial;
+  const auto first = std::ranges::find_if(ranking_, [&](NodeId server) { return is_sick(server); });
+  context_.counters.set(node::Counter::sick_server, first == ranking_.end() ? 0 : first->index() + 1);
+}
+
+Nanos Examiner::on_time() {
+  if (seats_.empty()) return kNever;
+  const Nanos now = context_.now;
+  // Not if the clock was set back.
+  bool goes_on = now + 2 * kPingEvery >= next_ping_;
+  if (goes_on && now < next_ping_) return next_ping_;
+  while (goes_on && !open_.empty() && open_.front().sent + patience_ <= now) {
+    score(open_.front());
+    open_.erase(open_.begin());
+    goes_on = judge();
+  }
+  if (!goes_on) {
+    seats_.clear();
+    open_.clear();
+    next_exam_ = age_ + kBetweenExams;
+    return kNever;
+  }
+  open_.push_back({now});
+  for (const Seat& seat : seats_) {
+    outbox_.readdress(seat.server);
+    outbox_.add(protocol::ExamPing{now});
+    outbox_.flush();
+  }
+  return next_ping_ = now + ping_interval();
+}
+
+}  // namespace ranpool::ru
