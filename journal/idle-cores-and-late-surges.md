@@ -81,7 +81,23 @@ By turns with bd87079f, on DPDK at true time, on a quiet 32-vCPU AMD EPYC (Zen 3
 
 So the peak cells were late more often. Their trace showed why: a part that was combined with earlier receptions took 8.4 times its table, and a first transmission 3.5 times. Admission had priced both alike.
 A retransmission now pays for each reception. In a simulated second of those cells at a slowdown of 3.2, that moved the last verdict from 1,981 to 1,764 us, for 9% of the uplink.
-That was not played live.
+
+The finished change was then played by turns with be579079, on three more seeds of 3 s. Both have the faster PHY and keyed check, which the first table lacks.
+
+| network | version | Mbit/s up a carrier | refused, % | on time, % | delivery p99, ms | cores busy, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| two carriers a core | before | 16.5, 16.7, 16.4 | 4.2, 4.8, 2.3 | 99.88, 99.80, 99.89 | 22, 25, 22 | 29, 28, 28 |
+| | after | 16.5, 16.7, 16.4 | 1.8, 4.7, 0.8 | 99.77, 99.91, 99.86 | 21, 25, 21 | 27, 30, 25 |
+| three | before | 16.3, 16.0, 17.2 | 39, 43, 38 | 99.69, 99.70, 99.56 | 89, 223, 98 | 42, 42, 41 |
+| | after | 16.7, 16.7, 17.4 | 13, 7.2, 21 | 99.86, 99.84, 99.80 | **28, 27**, 40 | 41, 37, 42 |
+| four | before | 12.0, 11.6, 13.5 | 50, 48, 46 | 99.72, 99.53, 99.82 | 872, 792, 565 | 46, 46, 46 |
+| | after | 13.8, 15.5, 14.5 | 46, 43, 45 | 99.83, 99.81, 99.80 | 455, 167, 484 | 52, 51, 52 |
+| peak cells | before | 59, 67, 65 | 51, 51, 51 | 98.09, 98.52, 98.10 | | 11, 11, 11 |
+| | after | 81, 86, 54 | 52, 52, 56 | 96.92, 97.85, 97.12 | | 11, 11, 11 |
+| | after, with parts of the old size | 66, 71, 53 | 48, 47, 50 | 98.05, 97.16, 98.10 | | 11, 11, 11 |
+
+At three carriers a core, two runs are now within the limits of *carried* for delay, rate, errors and blank slots. Their offered load was not printed. Four is not carried, and UDP was not played.
+Every run of the peak cells broke promise 5, and they are late a little more often than before. So the price of retransmissions was not the whole cause. The rest was not traced. One lead is that a wide block's gathering, check and digest run on one core, and are in no table.
 
 ## Wrong guesses, and what failed
 

@@ -49,6 +49,8 @@ At true time a surge with a crash still breaks it in most plays on the default t
 
 The figures above are from before [the cores' test was rewritten](../one-demand-test.md). `cases.sim-admit-crash-as-downlink-surges` now holds on its 15 seeds, but [some drawn surges](../one-demand-test.md#a-wider-margin) still break the promise.
 
+Three peak cells that overload their pair of Zen 3 servers have [1.5 to 3% of slots late](../idle-cores-and-late-surges.md#live) at true time.
+
 **Test.** `cases.sim-admit-late-in-a-tdd-surge`, which is marked as open.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
