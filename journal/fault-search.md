@@ -89,3 +89,7 @@ With `--kinds faults,disasters,stale`, simulated.
 The three losses are seeds 32006196, 32019396 and 34021446. All run with the third copy planted off, no room in the spool, a backlog of 0.2 to 0.4 s and two crashes 30 to 37 ms apart, which outran repair. In the last, repair had run all that time, at about 12 blocks a millisecond for each site. With the third copy, their cut-down schedules lose nothing.
 
 The named loss is seed 35015294. The site and both holders rebooted empty. The only copies left were on a server that had been drained and removed, was cut off, and was added again later. The search excuses such a copy only after `remove --force`.
+
+## A needless page that the search calls a false gap
+
+Schedule 26100146 fails as "a false gap". Its site is killed while both of its servers restart. All 45 acknowledged blocks are delivered and no gap is named, but `runs_in_doubt` stands. That is the needless page that [Guarantees](../docs/guarantees.md#the-alarm) describes: a successor's word settles nothing. The search allows that page only after a site's reboot, and few schedules last the second that the page waits. The search was left that strict.

@@ -58,10 +58,11 @@ std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
 
 }  // namespace
 
-ClockCheck::ClockCheck(Context& context)
+ClockCheck::ClockCheck(Context& context, bool may_serve_any)
     : context_(context),
       is_site_(context.self.kind() == NodeKind::kSite),
       peers_(peers_of(context.settings, context.self)),
+      own_peers_(peers_.size()),
       outbox_(context, NodeId::site(0)),
       wait_ticks_(slot_at(2 * context.settings.fibre_delay + kMostQueueing) + 2),
       // Nodes that start together spread their rounds.
@@ -72,6 +73,11 @@ ClockCheck::ClockCheck(Context& context)
   const std::size_t among = is_site_ ? std::min(peers_.size(), kLikelyServers) : peers_.size();
   const std::size_t count = std::min(kWitnesses, among);
   for (std::size_t index = 0; index < count; ++index) witnesses_.push_back({peers_[index * among / count]});
+  for (int site = 0; may_serve_any && site < context.settings.sites; ++site) {
+    if (context.settings.upper_of_site(site) != context.self.index()) peers_.push_back(NodeId::site(site));
+  }
+  while (own_peers_ == 0 && witnesses_.size() < std::min(kWitnesses, peers_.size()))
+    witnesses_.push_back({peers_[witnesses_.size()]});
 }
 
 bool ClockCheck::is_set() const { return AirClock::is_set(context_.now); }
@@ -139,8 +145,8 @@ void ClockCheck::ask() {
 // A site whose host says that slot 0 is still to come sleeps until it hears the pool, and may have no other
 // reason to. The ping is of no round, so its answer counts for nothing.
 void ClockCheck::call_other_sites() {
-  for (std::size_t count = 0; count < std::min(kCalledPerRound, peers_.size()) && is_set(); ++count) {
-    const NodeId site = peers_[next_called_++ % peers_.size()];
+  for (std::size_t count = 0; count < std::min(kCalledPerRound, own_peers_) && is_set(); ++count) {
+    const NodeId site = peers_[next_called_++ % own_peers_];
     if (std::ranges::count(witnesses_, site, &Witness::id) == 0) send(site, Ping{});
   }
 }

@@ -32,7 +32,8 @@ class ClockCheck {
   /// How long most hosts must agree on a later time before the pool jumps to it, which cannot be undone.
   static constexpr Nanos kPatience = millis(1000);
 
-  explicit ClockCheck(Context& context);
+  /// An upper node that `may_serve_any` site asks the others too while its own are silent.
+  explicit ClockCheck(Context& context, bool may_serve_any = false);
 
   /// Once a slot. Of a server's shards, only the first.
   void tick();
@@ -96,6 +97,7 @@ class ClockCheck {
   Context& context_;
   bool is_site_;
   std::vector<NodeId> peers_;
+  std::size_t own_peers_;  ///< which come first
   std::vector<Witness> witnesses_;
   NodeId stranger_;  ///< whose clock seemed not near, to be asked in the next round
   std::size_t next_peer_ = 0;

@@ -25,7 +25,7 @@ class Endpoint final : public node::Node {
         application_(application),
         map_(settings),
         servers_(context_),
-        clock_(context_),
+        clock_(context_, application.shares_storage()),
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1) {
     for (const Counter gauge : {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt,
