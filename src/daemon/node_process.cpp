@@ -1,5 +1,9 @@
 #include "daemon/node_process.h"
 
+#include <sys/stat.h>
+
+#include "base/random.h"
+
 #include <fmt/core.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -20,6 +24,12 @@
 
 namespace ranpool::daemon {
 namespace {
+
+std::uint64_t id_of(const live::Descriptor& file) {
+  struct stat status {};
+  live::checked(fstat(file.number(), &status), "fstat");
+  return mix(status.st_dev, status.st_ino);
+}
 
 namespace fs = std::filesystem;
 
@@ -118,6 +128,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().disk = disk_.get();
     all.back().turns = &turns_;
     all.back().folder = folder_ids_.at(node);
+    all.back().memory = id_of(state_.file);
     all.back().news = &news_;
     all.back().carriers = memory_.carrier_counters(node);
     all.back().clock = &memory_.control(node).clock;

@@ -30,6 +30,7 @@ struct NodeSetup {
   node::Disk* disk = nullptr;
   node::Turns* turns = nullptr;
   node::FolderId folder = 0;
+  std::uint64_t memory = 0;
   News* news = nullptr;
   /// Without it, the node starts at the timebase's time.
   node::AirClock* clock = nullptr;
@@ -82,6 +83,7 @@ class HostedNode final : public node::Host {
   void raise_life(Life to) override;
   Boot boot() const override { return boot_; }
   node::FolderId folder_id() const override { return setup_.folder; }
+  std::uint64_t memory_id() const override { return setup_.memory; }
   void send(Bytes datagram) override;
   void send_in_place(MutableBytes datagram, const Buffer& memory) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }

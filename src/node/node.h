@@ -38,6 +38,8 @@ class Host {
   virtual Boot boot() const = 0;
   /// The random id that a server or a site keeps in its folder, or 0 if it could not save one.
   virtual FolderId folder_id() const { return 0; }
+  /// Tells the memory that outlives this node's crashes from any copy of it.
+  virtual std::uint64_t memory_id() const { return 0; }
   /// Copies a datagram (envelope and messages, no tag), to be sealed and sent by the end of the turn, in the
   /// order given. It may be lost.
   virtual void send(Bytes datagram) = 0;

@@ -112,6 +112,11 @@ Bytes KeptMemory::roll() const {
   return Bytes(saved.members).first(saved.length);
 }
 
+void KeptMemory::settle_in(std::uint64_t home) {
+  if (header_.home != home) forget_roll();
+  header_.home = home;
+}
+
 void KeptMemory::save_roll(Bytes members) {
   const std::uint32_t other = header_.roll == 1 ? 2 : 1;
   rolls_[other - 1].length = members.size();

@@ -49,6 +49,9 @@ class KeptMemory {
   Bytes roll() const;
   void save_roll(Bytes members);
   void forget_roll() { header_.roll = 0; }
+  /// Takes Host::memory_id. A copy loses its roll: if it served before the ledger knew of it, the original
+  /// could come back and vouch for a time in which it had not been the site.
+  void settle_in(std::uint64_t home);
 
   std::span<Link> links() const { return links_; }
   std::uint8_t* page(std::uint32_t index) const { return pages_ + index * kPageBytes; }
@@ -66,6 +69,7 @@ class KeptMemory {
     std::atomic<std::uint64_t> signature;
     std::atomic<std::uint32_t> pages;  ///< 0 in their layout, in which rolls and origins follow the pages
     std::atomic<std::uint32_t> roll;   ///< which of the two, from 1
+    std::atomic<std::uint64_t> home;
   };
   struct SavedRoll {
     std::uint64_t length;

@@ -11,6 +11,7 @@ Run::Run(protocol::Context& context, const Mac& mac, KeptMemory& memory, const K
       kept_(kept),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
+  memory_.settle_in(context.host.memory_id());
   begin();
 }
 

@@ -105,6 +105,7 @@ class Machine : public Actor, public Process, protected node::Host {
   node::KnownMap& known_map() final { return world_.map.known_map(); }
   node::Turns& turns() final { return world_.map.turns(); }
   node::FolderId folder_id() const final { return folder_; }
+  std::uint64_t memory_id() const final { return world_.serial; }
   void log(bool /*is_trouble*/, const std::string& text) final { logged_.push_back(text); }
   node::Disk* disk() final { return &disk_; }
   void happen(Happening& happening) final;
