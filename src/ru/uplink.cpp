@@ -193,6 +193,7 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
     // Not final: the other server may have more soft state, and its ACK beats this.
     if (!verdict.in_part) chooser_.on_decoding(datagram.envelope.from, false);
     attempt.outcome.end = End::kFailed;
+    attempt.outcome.in_part = verdict.in_part;
     attempt.outcome.t = arrived;
   }
   return true;

@@ -188,24 +188,40 @@ TEST(Samples, OfTwoLayersAndFourAntennasPassUnderTddWhereTheFirstSymbolsLeaveEar
   }
 }
 
-TEST(Samples, OfAWholeCellOf100MhzWithFourLayersPass) {
+config::Deployment pool_for_100_mhz(int cores_per_server) {
   config::Deployment deployment = pool_for_a_du();
   protocol::Settings& settings = deployment.settings;
   settings.prbs = 273;
   settings.phy.antennas = settings.ul_layers = 4;
-  settings.cores_per_server = 16;
+  settings.cores_per_server = cores_per_server;
   settings.held_bytes = 64 << 20;
-  StagedDu du(deployment);
-  PuschPdu pdu = du.grant();
+  return deployment;
+}
+
+PuschPdu widest(PuschPdu pdu) {
   pdu.rb_size = 273;
   pdu.nr_of_layers = 4;
   pdu.qam_mod_order = 8;
   pdu.ldpc_base_graph = 1;
   pdu.tb_size = 143'436;
   pdu.tb_size_lbrm_bytes = 159'749;
-  const PuschResult& result = du.answer(du.send(pdu, {35, 200}));
+  return pdu;
+}
+
+TEST(Samples, OfAWholeCellOf100MhzWithFourLayersPass) {
+  StagedDu du(pool_for_100_mhz(16));
+  const PuschResult& result = du.answer(du.send(widest(du.grant()), {35, 200}));
   EXPECT_EQ(result.status, Status::kOk) << result.reason;
   EXPECT_NEAR(result.timing_offset_ns, 200, 20);
+}
+
+TEST(Overload, ABlockThatIsDecodedOnlyInPartHasNotFailedItsCrc) {
+  StagedDu du(pool_for_100_mhz(1));
+  Status status = du.try_once(widest(du.grant()), {35});
+  EXPECT_EQ(status, Status::kMissed);
+  for (int again = 0; again < 16 && status == Status::kMissed; ++again)
+    status = du.try_once(widest(du.grant_again()), {35});
+  EXPECT_EQ(status, Status::kOk);
 }
 
 TEST(Overload, Msg3IsRefusedLastAndTheBudgetIsShort) {
@@ -337,6 +353,44 @@ TEST_P(Spacing, PdschsComeBackInAdvanceAsBitsOrAGridAndABadOneBlanksNoOther) {
   du.run_for(millis(40));
   EXPECT_EQ(du.pdschs.at(lost).status, Status::kMissed);
   EXPECT_EQ(du.stage.counter(NodeId::upper(0), Counter::downlink_blank), 1);
+}
+
+TEST(Pdschs, ABlankSlotDoesNotHoldUpTheBitsOfTheNext) {
+  config::Deployment deployment = pool_for_a_du();
+  deployment.settings.downlink_lead_slots = 12;
+  deployment.settings.downlink_advance = millis(4);
+  const Layout layout(deployment.settings, 0);
+  Downlink downlink(layout);
+  const std::vector<std::uint8_t> block(pdsch_at(0, 0).tb_size);
+  for (const Slot slot : {20, 21, 22}) {
+    downlink.add(std::make_shared<Downlink::Block>(pdsch_at(slot, 0), block.data()), 0);
+    downlink.submit(0, slot);
+  }
+  downlink.on_encoded(0, 21, std::vector<fapi::PdschPdu>(1));
+  std::vector<PdschResult> answers;
+  downlink.take(slot_start(21) - millis(4), answers);
+  ASSERT_EQ(answers.size(), 2);
+  EXPECT_EQ(answers[0].status, Status::kMissed);
+  EXPECT_EQ(answers[1].status, Status::kOk);
+}
+
+// Only kLate may come out of the slots' order.
+TEST(Rules, APduThatIsLateAndInvalidIsLate) {
+  config::Deployment deployment = pool_for_a_du();
+  deployment.settings.tdd_pattern = "DDDSU";
+  StagedDu du(deployment);
+  PuschPdu in_a_downlink_slot = du.grant();
+  in_a_downlink_slot.slot = 0;
+  PdschPdu overfull = pdsch_at(0, 0);
+  overfull.reserved.resize(17);
+  const std::vector<std::uint8_t> block(overfull.tb_size);
+  const std::array handles = {du.send(overfull, block), du.send(pdsch_at(4, 0), block)};
+  overfull.slot = 50;
+  const auto in_time = du.send(overfull, block);
+  EXPECT_EQ(du.answer(du.tell(in_a_downlink_slot)).status, Status::kLate);
+  du.run_for(millis(10));
+  for (const auto handle : handles) EXPECT_EQ(du.pdschs.at(handle).status, Status::kLate);
+  EXPECT_THAT(du.pdschs.at(in_time).reason, HasSubstr("16 patterns"));
 }
 
 }  // namespace

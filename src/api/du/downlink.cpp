@@ -9,8 +9,6 @@ namespace ranpool::du {
 
 Downlink::Block::Block(const PdschPdu& pdu, const std::uint8_t* block) : pdsch(own_form(pdu)) {
   result.pdu = pdu;
-  if (pdu.reserved.size() != pdsch.pdu.reserved.size())
-    settle(Status::kInvalid, "reserved must have 16 patterns at most");
   if (block != nullptr && static_cast<std::size_t>(pdu.tb_size) <= protocol::kMaxSubmissionBytes)
     bytes.assign(block, block + pdu.tb_size);
 }
@@ -23,11 +21,13 @@ void Downlink::add(const std::shared_ptr<Block>& block, Nanos now) {
   block->earliest = slot_start(*tick) - cell.pdsch_lead.count();
   // The thread that answers needs some time to wake.
   block->due = slot_start(*tick) - cell.pdsch_advance.count() / 8;
+  if (*tick <= submitted_[pdu.cell] || open_.has_answered_after(pdu.cell, *tick))
+    block->settle(Status::kLate, "it came after its slot had gone to the pool");
+  if (pdu.reserved.size() != block->pdsch.pdu.reserved.size())
+    block->settle(Status::kInvalid, "reserved must have 16 patterns at most");
   const std::string& pattern = cell.tdd_pattern;
   if (!pattern.empty() && pdu.slot >= 0 && pattern[pdu.slot % pattern.size()] == 'U')
     block->settle(Status::kInvalid, "slot must not be an uplink slot of the cell's TDD pattern");
-  if (*tick <= submitted_[pdu.cell] || open_.has_answered_after(pdu.cell, *tick))
-    block->settle(Status::kLate, "it came after its slot had gone to the pool");
 }
 
 std::span<const upper::DownlinkBlock> Downlink::submit(CarrierId carrier, Slot tick) {
@@ -54,6 +54,8 @@ std::span<const upper::DownlinkBlock> Downlink::submit(CarrierId carrier, Slot t
 
 // The site airs only a whole slot, and only one that was submitted for its present run.
 void Downlink::on_encoded(CarrierId carrier, Slot tick, std::span<const fapi::PdschPdu> pdus) {
+  // A blank slot gets no call, and must not hold up this one's bits.
+  open_.miss_before(layout_.cell_of(carrier), tick);
   open_.for_each_unsettled(layout_.cell_of(carrier), tick, [&](const std::shared_ptr<Block>& block) {
     const std::size_t index = block->index.value_or(pdus.size());
     if (index >= pdus.size()) return;

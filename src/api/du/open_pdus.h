@@ -16,7 +16,7 @@ struct OpenPdu {
   Nanos due = kLongAgo;
   bool is_settled = false;
 
-  /// The first call stands.
+  /// The first call stands. So kLate is tried first, since no other answer may come out of order.
   void settle(Status status, std::string_view reason = {}) {
     if (std::exchange(is_settled, true)) return;
     result.status = status;
@@ -55,6 +55,12 @@ class OpenPdus {
   }
 
   bool has_answered_after(int cell, Slot tick) const { return answered_[cell] > tick; }
+
+  /// Nothing more will be heard of earlier slots.
+  void miss_before(int cell, Slot tick) {
+    for (auto at = by_cell_[cell].begin(); at != by_cell_[cell].end() && at->first < tick; ++at)
+      at->second->settle(Status::kMissed);
+  }
 
   /// In the order in which they were added.
   template <typename Visit>

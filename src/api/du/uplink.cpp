@@ -31,10 +31,10 @@ void Uplink::add(const std::shared_ptr<Transmission>& sent, Nanos now) {
   if (!tick) return;
   sent->earliest = slot_start(*tick - settings.plan_lead_slots);
   sent->due = settings.deadline_of(*tick) + Layout::kDelivery;
-  if (!settings.carries(layout_.carrier_of(pdu.cell), Direction::kUplink, *tick))
-    sent->settle(Status::kInvalid, "slot must be an uplink slot of the cell's TDD pattern");
   if (*tick <= planned_ || open_.has_answered_after(pdu.cell, *tick))
     sent->settle(Status::kLate, "it came after its slot's plan had gone to the pool");
+  if (!settings.carries(layout_.carrier_of(pdu.cell), Direction::kUplink, *tick))
+    sent->settle(Status::kInvalid, "slot must be an uplink slot of the cell's TDD pattern");
   if (find(pdu) != sent) sent->settle(Status::kInvalid, "rnti has another PUSCH in this slot");
 }
 

@@ -425,6 +425,8 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
   }
   ru::count_outcome(counters_, pusch.slot, told);
   if (std::exchange(open.owes_refusal, false)) ru::count_held_back(counters_, told);
+  // The link is not at fault, so the MAC must not adapt it.
+  if (told.end == End::kFailed && told.in_part && open.is_whole) told.end = End::kMissed;
   indicate(pusch.slot, pdu_of(pusch, block.seq, open.is_whole),
            kStatuses.at(static_cast<std::size_t>(told.end)));
 }
