@@ -53,3 +53,12 @@ The sanitized tests take 8,900 s of CPU, and the live tests 4 minutes after them
 They first ran beside the builds, at a higher priority. One CI run then failed among them, and the end of its log did not name the test. Played again beside a cold CI and other builds, at a load average of 150, five of 420 failed. Two sizings passed their 270 s. In three live pools, the nodes counted hundreds to thousands of stalls, and most attempts missed their deadlines. None of the five lost a block. At a load of 110 all passed. Further plays found one test that [was wrong](replaced-tests.md) about one time in ten under load. Which of them failed in CI is not known.
 
 The five were not changed. The fault tests now wait for the builds, and the summary names each test that failed.
+
+## The exact rules in 0.7.0
+
+With 16 jobs or more, the full run has three phases, and it ends by printing the wall and CPU time of each part.
+
+1. Lint and the three builds start at once. Each build goes on to its tests that do not mind a busy machine.
+2. The fault tests run, with no build beside them.
+3. The live tests of all three builds run side by side. Each has CPUs, a network namespace and a `/dev/shm` of its own.
+4. The cases at true time run alone.

@@ -40,3 +40,16 @@ Moving a site only as far as was proved had been meant to prevent that. It now m
   A clock stands still for 20 ms at most, which bounds how late a death is noticed.
 - A 64-bit boot first went into a longer envelope, and its echo into every `SlotContext`: 16 more bytes a datagram, and an older release's datagrams no longer parsed. The nonce's salt was already 64 random bits
   for each start, so it is the boot, and the echo is in the `Manifest`, without which nothing airs: 8 bytes a carrier's downlink slot.
+
+## The exact rules in 0.7.0
+
+| Event | What the node does |
+| --- | --- |
+| Its host's clock is stepped by 20 ms or less, or to within 20 ms of the node's | follows it. After a step back it stands still for as long |
+| Any other step, such as a leap second | runs on. After a step ahead a site airs nothing until its servers have confirmed the time, about 2 ms, since its machine may have been paused |
+| Its host's clock is slewed by over 0.2% | goes with it if it was within 10 ms of it. Otherwise it runs on, and takes the slew for one step once it is over. But it goes with a slew that its peers have too, or that exceeds its host's error by 250 ms |
+| It starts after a reboot | serves no slot until a peer has told it the time, which takes 2 to 4 ms. If no peer has the time, a site takes the median of its own host's and at least two servers', or after 1 s one's. If its host's clock is before slot 0, it waits for that, or until it hears a node that runs |
+| A peer is more than 60 ms ahead | jumps to its time, even if it is the only one. So parts of a pool that started apart join at the later time |
+| A server or upper node differs by less from most of five sites | takes their time. Sites that have been silent for 80 ms do not count. It asks every 20 ms, and goes back in steps of 20 ms at most. An offset below the fibre's delay moves nothing |
+| A site differs by less from its servers | keeps to its host's clock if that is within 20 ms of their time. Otherwise it takes theirs, unless they come to it within a round |
+| Most hosts are ahead of the pool for 1 s, or at all before slot 0 | the pool jumps to their time |

@@ -18,3 +18,19 @@ These are single runs of a draft, on an AMD EPYC with AVX2 only. That draft halv
 
 **Counting.** The rig marks the first attempt of a block that waited for credit as `held_back`, and the checker counts one refusal for it, in the slot in which it went. Data that never became a block shows only in `played_share`.
 So a deep overload now reports little over half of its PRBs as refused, where it reported over 90%. That is a change of counting, and no gain.
+
+## The exact rules in 0.7.0
+
+### Credits
+
+A site tells its MAC how much to plan, so that data waits in the devices and no transmission is wasted. The credit is a number of blocks, and a load in PRBs times receive antennas, over all of the site's carriers.
+The load starts at all of them. When more than a ninth of a plan is refused, it falls a quarter of the way to 32 PRBs over what was granted. Otherwise it grows by a quarter. The number of blocks is the bound on a plan.
+
+The site's oldest block needs no credit. In a report, a block that a credit held back counts as refused, once.
+
+### Floods
+
+| what cannot be refused | its bound |
+| --- | --- |
+| A site's plan | A quarter more entries than it was last granted, and headroom of 400 for a server's sites, at least 16 each. A plan of up to 16 within that share is not cut. It halves while no samples are answered. The site ends the rest as refused |
+| The downlink that is handed in | 20% of a server's port and 400 kB a core in each slot. The endpoint serves its lightest sites first, and leaves the rest blank |

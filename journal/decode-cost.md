@@ -42,3 +42,18 @@ But two layers with equal channels cancel on every other pilot, and with one DM-
 | (first guess: allow twice the quantisation noise with two layers) | no change, so that was not the cause |
 | the fit is near 0 there too | the alarms went, but a blanked subcarrier drags a narrow block's fit to 0, and `interference`'s blanked blocks of 2 PRBs lost 1 to 10 dB |
 | the rest of its comb in that PRB is weak too (chosen) | 273 PRBs with two layers at MCS 27 took 138 us to estimate on the loaded host, from 347. `interference` moved by 0.1 dB at most, and its worst loss is the same |
+
+## The exact rules in 0.7.0
+
+The rig's MAC and the decoders that do no decoding use error curves, which are measured for each MCS at nine lengths. Another shape takes the nearest curve, moved by what Shannon's limit asks for its own code rate.
+Retransmissions add up their SNRs, each as a share of what it would need alone. A second table has what each channel, number of antennas and number of layers adds.
+
+The simulator and admission take CPU times from `phy::decode_cost`. It is a fitted model of a PDU's elements, streams, layers, modulation, UCI, transform and code. It gives the channel estimate, which runs on one core, apart from the code blocks.
+`bench_phy_tables costs` compares it with the real receiver, both as ratios to one middling block. On a busy virtual Xeon, each kind of shape took 4% to 26% more than the model says in the mean, and single blocks from 9% less to 62% more.
+
+After changing the receiver, write the tables again, rebuilding in between:
+
+```sh
+build/bench/phy_tables/bench_phy_tables tables --blocks 8000 > src/phy/measured.inc
+build/bench/phy_tables/bench_phy_tables losses --blocks 16000 > src/rig/air/link_losses.inc
+```

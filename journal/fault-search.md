@@ -93,3 +93,31 @@ The named loss is seed 35015294. The site and both holders rebooted empty. The o
 ## A needless page that the search calls a false gap
 
 Schedule 26100146 fails as "a false gap". Its site is killed while both of its servers restart. All 45 acknowledged blocks are delivered and no gap is named, but `runs_in_doubt` stands. That is the needless page that [Guarantees](../docs/guarantees.md#the-alarm) describes: a successor's word settles nothing. The search allows that page only after a site's reboot, and few schedules last the second that the page waits. The search was left that strict.
+
+## The exact rules in 0.7.0
+
+### The fault search
+
+`ranpool search` draws a network and a schedule from each seed, plays it in about a quarter of a CPU-second, and checks it. Seeds are dealt in turn to the `--kinds`:
+
+- `faults`: up to 20 servers and sites, with racks, TDD, antennas, churn, core stalls, little memory and bad spools. Up to 40 events of 10 us to 200 ms, half within 4 ms of another. Server crashes are 30 ms apart. With two upper nodes, sites are moved and taken over, often with a crash or a cut from the store in the middle.
+- `disasters`: the same networks, with reboots to empty or old state, crashes together, splits, power cuts, full disks and clock steps of up to a minute.
+- `surges`: up to 12 servers of 96 cores, 500 carriers and 400 Gbit/s, with any MTU and decoder, overloaded up to 20 times either way. In half, a server or rack dies.
+- `stale`: up to 7 servers and 3 sites that are spares, drained, removed and added while followers are cut off or lag; and replays to nodes that reboot with wrong clocks. A fifth each also get faults and disasters.
+- `ledger`: up to 5 servers and 3 sites, which are restored from snapshots, cloned, and replaced while they run on. One in three has several upper nodes with one storage, and the same moves. These take a third as long, and have a verdict of their own.
+
+In four of ten schedules of each kind, every carrier has its own spacing, width, duplex, antennas, layers and block check. `--mixed 1` makes that all of them.
+A `--set` that only fits carriers which are alike, such as `carrier.prbs`, leaves them alike.
+
+A schedule of the first four kinds fails on:
+
+- **safety:** promises 1 to 4. A loss passes only if it is named, its site rebooted or was removed, and its holders died too close together for repair.
+  A spool that comes back after `remove --force` does not count as a copy.
+  A gap fails if one failure domain at most has stopped, or been added out of the upper node's hearing while the site could use it, since the last 40 ms of peace before any site went.
+- **progress:** a block is unacknowledged, undelivered or held 2 s after the last fault, or a site is unserved from 60 to 100 ms after the last disaster.
+- **lateness:** promise 5, with only surges, fades and one death to blame. In runs this short, that is nearly any late slot.
+
+### In the tests
+
+The tests play a few hundred schedules, find the planted bugs, and replay `tests/search/fixed`.
+To write a schedule by hand, see `tests/sim/schedules_test.cpp`: the simulator's *tap* can drop, delay or change any datagram.

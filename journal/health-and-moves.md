@@ -26,3 +26,7 @@ Only the last option was built. The counts are computed for Kestrel's 284 proces
 A late name that changes which servers share a host ends the node that learns it. A move must not do so, or one wrong record would stop the pool. It need not either: a server that starts at another's address computes another fingerprint, so nobody gives it a copy. A fault test plays that.
 
 Not done: a server that leaves or joins a shared host under load. That needs the hosts out of the fingerprint.
+
+## The exact rules in 0.7.0
+
+A peer looks the name up every second after the node has fallen silent or restarted, then ever more seldom, and every 30 s after two minutes. It keeps the last address while the name does not resolve. It stops asking while it has heard one life of the node for two minutes.

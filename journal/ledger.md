@@ -59,3 +59,31 @@ On DPDK 1.3% of PRBs were refused (0.9 to 2.5), against 0.7% (0.3 to 2.8). The f
 The upper node pays most. With the reference application it takes 4,950 instructions for each block delivered, against 3,650, by callgrind over 56,493 simulated blocks of 20 sites. That includes its downlink. No one function has over 3% of it but the hashes and the copy, which were there before.
 
 The protocol has 58 messages in place of 63. `upper/` grew from 2,800 lines to 3,500 and `ru/` from 3,400 to 3,800, while `daemon/` and `server/` lost 900. So the code is no smaller, though nothing in it reads a host name or a file's time.
+
+## The exact rules in 0.7.0
+
+### Order
+
+Each start of a site, and each return from a drain, is a *run* with a random id. A copy of a block is named by its run, its place and its number, so two blocks never have one name, whatever disks were restored.
+The application keeps a *ledger* for each site, which lists the copies that it has taken, and saves each entry together with its block. The upper node applies the first rule that fits a copy:
+
+| The copy | What happens |
+| --- | --- |
+| is in the ledger | Its holders are told to free it |
+| has the same user, number and 64-bit check as a block that another run sent | It is that block, sent again after the site's crash. It is only listed |
+| is below its user's cursor, or its user has ended | It goes to `Application::recovered` |
+| is at the cursor, and its run has marked it | It goes to `deliver` |
+| is at the cursor, and its user has lost its site | It goes to `deliver_in_doubt` |
+| is anything else | It waits |
+
+So `deliver` is in order and exactly once, and no copy is ever dropped. After crashes and drains alone, every acknowledged block comes by `deliver`.
+
+A stream waits for a missing block until neither the site nor any server can supply it, and then names a *gap*. One silent failure domain is waited for only for 100 ms. Two are waited for until one answers or is removed with `--force`.
+A block that turns up afterwards is recovered. It is flagged `in_doubt` unless a mark vouches for it, and `may_repeat` if the ledger cannot tell whether the application has had it. That takes a site's state that was rolled back or cloned, cursors that were imported, or a ledger that was full.
+A site's ledger has about one entry for each place and run, and one for each block that came in doubt or late. Beyond 65,536 it forgets a place's lowest numbers.
+
+### The alarm
+
+A run that drains or stops while it hears its upper node *seals* itself, and then nothing of it can be missing. A run that just ends may have acknowledged blocks after its last report.
+To rule out their loss, the ledger keeps a *roll* of the servers that the site may use, each with its present start. A server that has not restarted since, and holds nothing more of that run, is a *witness*. One that has heard nobody for 100 ms is not, since it may have been replaced meanwhile. A drain harms no block, so a drained server does not count.
+Each block had holders in two failure domains, so the run is *settled* once every server outside one domain is a witness. The first page comes when a run has been silent or replaced for a second, and two domains have no witness.

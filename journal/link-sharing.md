@@ -54,3 +54,9 @@ Hops were first given 67 us each. Live, a server's rounds are 60 us apart and a 
 most of the 0.35 to 0.5% of PRBs refused at 48 sites were refused for a link that was 45% used, where the simulator refused under 0.01%. The hops now share all the time that there
 is, and the dealer keeps a share for a child that usually reports. That made a waiting dealer silent for over a slot, and its children left it,
 so it now sends a heartbeat while it waits.
+
+## The exact rules in 0.7.0
+
+Each site brings an equal share of link bytes to its owner, or to its standby if the owner is silent to both the standby and the site. With fewer sites than servers, 1/32 of the uplink's share always goes to the standby, and a server keeps back half of what it last left unused, in case the dealer dies. The owner pays for conforming blocks, and gives up the rest to a tree of dealers, which hand down only what was given up: to conforming blocks first, then to excess.
+So grants stay within the link whatever is lost. The top dealer may lend one overdue block that later slots repay. With a stretched window, a wide block must first have waited for 64 slots. A downlink slot that is encoded late is sent faster only as far as the link has room.
+A short `downlink.lead_slots` leaves less than a slot to send in, and the downlink then has that much less of the link.

@@ -86,3 +86,19 @@ times, all CPU time fell from 85 to 24 ms a slot, and the median verdict rose fr
 It is charged by the kernel's arrival stamps, so that its own stall does not turn paced packets into a burst. With several
 threads on one link that is not enough: a thread that is 100 us behind would see its neighbours' later packets as a 1.25 MB
 queue and drop its own. So a datagram counts as arriving no earlier than the latest that the link has seen.
+
+## The exact rules in 0.7.0
+
+### Cores and time
+
+A polling server's cores share a cache. A thread swaps cores if other work delays it by 1 ms twice in 2 s, or if a virtual machine's host has moved it to another cache, which `run` probes
+twice a second given root or `ulimit -r 1`. `run.json` counts `core_swaps` and `socket_overflows`; raise `net.core.rmem_max` to 4 MB if `run` warns. Real-time priority for the nodes makes more slots late.
+
+### Events
+
+A dead node's port stays bound, so no sender learns of its death. Its next life is prepared ahead, and starts when the event ends or once ready. A reboot spares its history.
+
+Sites' traffic crosses the switch, which sends up to 20 us late, never early, and keeps at most 1 GB a thread for `replay`. Office traffic goes direct, unless an event partitions or impairs it:
+then it crosses the switch for the whole run.
+
+The drain gives up after 0.3 s of air time in which every node ran and none made progress, or after 10 s in all. That happens on a host that is too busy to meet any deadline. The devices then give up their unacknowledged blocks, and their users count as stuck. The pool gets as long again to deliver the acknowledged blocks that waited behind those.

@@ -91,3 +91,69 @@ The margin came on top of a quiet host's 0.4 cores, so one-core servers refused 
 - `sim-admit-half-idle-refuses` refuses 22%, where 4 was asked, and a stadium leaves the cores 53% busy, where 75 was asked.
 
 Not tried: learning the packets' cost apart from the jobs', and counting a stretched window of samples from its start.
+
+## The exact rules in 0.7.0
+
+There is no lock. A host's shards share only counters, one set for each slot, and each shard answers its own sites from them.
+
+### Who goes first
+
+Each site has a token bucket in each direction, 128 slots deep, which fills at 75% of an equal part plus a part by load. Tokens pay for a site's demand.
+In the uplink that is what it was granted and what still waits in its devices, so a surge soon runs out, and a refusal costs a site nothing. In the downlink it is what was handed in.
+
+| class | answered | may use |
+| --- | --- | --- |
+| Conforming: the site has tokens | at once | all that passes the test, while its bucket is half full |
+| Excess | after the link's dealer, each shard taking its part of what is left | only time that does not delay the next uplink slot; one block may cross that mark. Under TDD that is often the whole window |
+| Owed: the recovery of lost blocks, and a site's oldest and smallest blocks, up to an eighth of its rate of cores and half of its rate of link, or one in 64 slots | first | as conforming. After 16 slots of refusals, the margin too, and a block may cross the shard's mark. One then passes any queue if its host has granted nothing in the booked slots |
+
+A block that does not fit its owner is offered to the site's standby, which gets the samples anyway.
+A standby holds its own refusal back while the site hears the owner, until the owner's answer must have left.
+A retransmission is priced for each reception that it combines. A block that one server cannot decode in time is decoded in parts, over several attempts. A part is at least half as much work as the block's packets. The code blocks that have passed are kept for as long as plans name the block.
+One whose parts need more attempts than its site keeps takes one more, to become its own third copy.
+
+### Cores
+
+A slot's *window* runs from its last sample to its last useful result, which is 1,310 us by default, and starts later if its samples are stretched. 92% of it is booked, and idle cores start up to 500 us sooner, on the samples that come first. That head start shrinks if the two slots before it have uplink work.
+Jobs run earliest deadline first, so there is one test. These must together fit in the window:
+
+- what earlier slots leave undone, starting from the jobs that are really unfinished;
+- the slot's own work, with the packets that the server gets as a standby;
+- what later slots put ahead of it: their packets, and the downlink that is handed in meanwhile. Both are forecast for each slot of the TDD pattern;
+- a margin for the loss of one server of a pair, or of its rack.
+
+| who is lost | the margin |
+| --- | --- |
+| This server | `pool.silence_us`, up to a fifth of the window, and the time to decode the slot's largest block again. That comes first out of the 14% of the cores that is never handed out |
+| A partner | What the failure domain with the most has granted for all of the booked slots, while downlink that is not granted yet gives way. A server also leaves a partner no more than half of what the test allows, packets included |
+
+The larger of the two counts. Only a lone block after idle time goes without a margin of its own. For eight slots after a partner falls silent, its grants are real work, and the test leaves the downlink its time beside them.
+
+A server cannot refuse what its partners grant, and they answer at the same moment as it does. So it books at most half of the window until as many plans have come as for the last slot, or 40% of the time for admission has gone.
+It then counts all that its partners were asked for, less what they offer to it, until they say what they have granted. That counts for no more than it grants itself, so two partners that are both asked too much take half each.
+
+A shard's rounds run on one core, so its packets pass the same test there. They must end within 45% of the window, and delay the next uplink slot by at most 100 us.
+Readers share the receiving of samples, so that part is divided by the host's cores, or by eight if it has more. Half of the partner's shard is kept for its other sites, if it has any.
+The bytes must fit 65% of the port in, or 50% out.
+
+The port's 65% shrinks by what the upper layers hand in beyond their 20%, as they do after a crash, and in proportion to the window where that is under two slots. A slot's first block may be larger, and later slots then wait until it has drained.
+
+The downlink is decided four slots after the uplink beside it. So the uplink leaves it what it has lately asked for: up to 80% of the cores if conforming, and 30% in a surge. It gets more while every booked slot still passes, those that are being decoded too, and small carriers are shed last.
+A conforming downlink may take half of the time that is kept for silence. Until a partner is really lost, its grants cannot take that downlink's usual time.
+Hedges for a late partner get only what is left, and run after the server's own blocks of that slot.
+
+### What is learnt
+
+The machine's speed is remembered for 128 slots, and the load for 8. A host that is over 15% slower for three slots in a row is taken to be so at once.
+A result in the last 15% of its window is a close call. Close calls hold back up to 30% of the cores, which come back over about 256 slots.
+
+| of | states | sets |
+| --- | --- | --- |
+| The cores (8) | jobs' time over their table's, on average and in the last three slots; how much cheaper than that a shard's packets are; the unbooked time of shards, and of heartbeats; how long plans wait; how busy the host is; close calls | the work that they do in a slot: 86% of the cores and 77% of a shard's, less 0.4 cores on a quiet host and 0.2 after a crash |
+| Each slot of the pattern (3) | its packets; the downlink that is asked for; what receiving that costs | what later slots put ahead of a slot |
+| A site (3) | its demand, what it was served and is owed | its class and rank |
+| The link (6) | the empty round trip; jitter; the queue; the most delivered in this queue, and in the last long one; the rate | the grants: none behind a queue of a slot |
+| At the site (5) and the endpoint (1) | its grants, headroom, credit, refusals and unanswered slots; its downlink | credits, and the bounds on floods |
+
+While a queue stands and the link delivers something, its rate falls by up to a fifth a slot, towards 92% of what the whole pool receives. It regains 1% a slot or more, but after a long queue only while more is wanted or more arrives. It jumps back once twice as much arrives as did behind the queue.
+At most 98% of the link is handed out, and 90% of that down.

@@ -64,3 +64,30 @@ The downlink's is 1.10, and 1.02 for small blocks. Single pairs ranged from 0.80
 
 The first version cut every code block into a list of symbols and searched each for silence, which cost small blocks a tenth of their time. Now the flat path cuts nothing, and [silence](silent-symbols.md) is sought after a failure.
 What is left is about 400 to 700 instructions a block: building the PDU, and in the downlink a second pass over the bits, since scrambling and mapping are now separate steps.
+
+## The exact rules in 0.7.0
+
+### Shapes
+
+| step | where it runs | call |
+| --- | --- | --- |
+| channel estimate | a server, once a transmission | `PuschReceiver::estimate` |
+| samples to bytes | any core, once a code block | `PuschReceiver::decode` |
+| bytes to scrambled bits | the pool's side | `Scrambler::encode` |
+| mapping and DM-RS | the site's side | `Mapper::map` |
+| precoding | the site's side | `precode` |
+
+None of these calls allocates. `phy::PdschMapper` does both of the site's steps, for bits as the pool returns them.
+
+### The receiver
+
+There is one receiver for all shapes. It chooses its path from the PDU and the samples alone.
+
+| step | what it does |
+| --- | --- |
+| radio unit | the FFT, with `radio.samples: time` (340 us a slot, carrier and antenna); takes out strong spurs; compresses to O-RAN block floating point |
+| pilots | leaves out a silent DM-RS symbol, and fits a straight line in time through the others |
+| estimate | one mean, if one antenna's pilots are flat and still and its noise even. Otherwise it removes timing and frequency offsets, and runs the likeliest Wiener filter |
+| survey | weighs each antenna, PRB and subcarrier by the pilots' residue, and estimates again if they differ. Of four antennas with one layer, it leaves out one whose data the others contradict |
+| equalise | a matched filter in 16 bits, which is made with the estimate. Then maximum-ratio combining for one layer, and MMSE for more or before the inverse DFT |
+| demap | every kept transmission, for each code block not yet passed. A silent symbol's soft bits are 0. The first failure ends the attempt |

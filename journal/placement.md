@@ -31,3 +31,12 @@ that would be seldom.
 By site. Finer placement buys no higher use, because owners already [even out their queues](admission.md#sharing-between-servers) by offering blocks to their standbys, which have the samples anyway.
 
 Placement by carrier would be needed for a site whose packets alone are too much for one server's turns. That was not measured.
+
+## The exact rules in 0.7.0
+
+Each site has a *pair* of servers in different failure domains. It picks them by whom it hears, and names them in every plan. There is no master and no election.
+`protocol/pool_map` gives the order of choice:
+
+- **Owner.** Neighbouring sites go to different servers, evenly by expected load, so a surge scatters.
+- **Standby.** One of 3 to 8 for each owner, and mostly one for each shard, so a crash scatters and batches stay large.
+- **Spares.** All other servers, by rendezvous hashing, so a site has a pair while two failure domains live.

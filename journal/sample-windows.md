@@ -80,3 +80,15 @@ The booked figures are from a host's last look at the slot, and include estimate
 The bystander that was 7% blank beside a surge of the downlink lost nothing to the cores. Of all bystanders' 88,953 requests, the servers refused 14, all for the link. For ten slots in a row no request of that site reached their admission, which points to the endpoint's bound on what is handed in.
 
 The link's half of admission grew, and nothing in the dealers or the governor was deleted.
+
+## The exact rules in 0.7.0
+
+A site spreads a slot's samples evenly over a window, its largest block first, and a server decodes each block as soon as it is whole. The link, each port and each site's own link are granted for the length of that window, so the switch's queue stays short.
+The plain window is the 500 us after the slot. Under TDD or at 15 kHz the link would then idle, so the pool stretches the window into the time of later ticks.
+
+- The longest window leaves `pool.silence_us` and 450 us after the last sample, to decode a block twice if its server crashes, and at least half of the usual time. That makes it 1,155 us by default.
+- With `radio.hands_over: symbols`, a window that follows idle time may also start 285 us before its slot ends, with the first six symbols. That time is taken first, since it costs the cores nothing. Such a slot's spurs are left for the servers to weigh down.
+- Uplink slots in a row, and FDD carriers beside TDD ones, share the link's time by the most samples that each tick can have, with at least 250 us each. One window starts when the one before it has ended.
+- The pool stretches only until the link, every port and every site's link have half as much time again as they lately needed. What that adds comes out of the time for decoding, so the window shrinks while the cores refuse more than the links do. The dealers pass that round in each slot, and a peak is forgotten within 128 ms.
+  A result that comes in the last 15% of the usual time for decoding shortens the longest window by an eighth of its range, which it regains in 64 ms.
+  A slot's window is fixed when its first plan comes, so the first slot of a sudden surge still has the short one.

@@ -102,3 +102,16 @@ Leaving rounds at home for longer gains most, and has not been tried against dea
 
 Simulated, three servers of 64 cores refuse 0.19% at 28 carriers a core and 2% at 32, where 48 of 4 cores refuse 0.05%, though they take a tenth less core time. I did not find which limit binds:
 the reserve for a crash of one server in three, or the busiest sites' shards.
+
+## The exact rules in 0.7.0
+
+All of a server's cores run `node/scheduler`.
+
+- A **shard** (`server/shard`) has some of the sites, the same on every server, and its own queue, memory and held blocks. It talks only to the same shard of other servers.
+  Every 35 to 100 us it has a *round*: reading, the protocol's *turn*, and sending. One core is its home, and any other takes a round that is 30 us overdue.
+- **Readers** (`node/readers.h`) help a shard whose datagrams take more than a third of a core. Every 10 us an idle core may then receive a burst from its queue and verify it, up to eight at once, and the rounds only hand those bursts in.
+  Nobody waits for a reader that stalls, so datagrams can change their order. The turn, sending, and datagrams that come in pieces stay with the shard, so for any one site those must fit one core.
+- **Jobs** decode and encode, earliest deadline first. A job of under 25 us stays on the core that read its samples, unless 150 us of those wait or rounds keep that core busy. Any core steals the rest.
+- **Heartbeats** have their own queue, and run before all else on any core. Two servers that share a slot send one every 100 us; with up to four shards, other traffic may stand in for it while the receiver reads promptly.
+  On a silence, all shards take a round at once. Heartbeats also name any shard whose turn is 300 us overdue, and it is covered in the same way.
+- Admission **shares** only counters. Liveness, the limit on held memory and the spool are shared under short locks.

@@ -56,3 +56,13 @@ It has a cost. With two of 14 servers cut off one way, refusals rose from 0.05% 
 
 Half of the search's `impair` events now name a node. Of 3,000 schedules from seed 26100000, two failed, and both fail in the same way without the examiner: 26100146 named a false gap, and 26101448 left a site without downlink.
 Before the last step, three of 3,000 from seed 26000000 were late, and no other failed. Two are late without the examiner too. The third, a surge with a crash, is not, but on eight other seeds both builds were as late.
+
+## The exact rules in 0.7.0
+
+A missed attempt makes a site compare servers. So do late or partial downlink slots and gaps in a server's echoes, once they have recurred for over 3 ms. The site sends the same pings to its pair and two others, for 7 to 80 ms.
+A server is sick if it loses 12 pings more than three times the others' median. One that is over 400 us late counts half, and only if a quarter of them are late or lost. So a fault that all servers share moves nobody, and neither does a single stall.
+For 25 ms after a site is refused for core time or a port, it counts only lost pings, since an overloaded server is late too.
+
+The site logs the server's name, `RanpoolServerSick` is raised, and the server is used only if there is no other. It is examined again after 0.1 s, and then at doubling intervals up to 4 s, until it passes.
+
+A site does not notice loss that is only between servers, nor a fault that spoils none of its results. If three of the four servers are sick, it takes the fault for a shared one.

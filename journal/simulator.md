@@ -68,3 +68,18 @@ bytes is an estimate, as is the cost of submitting a job. [Performance](../docs/
 | Handle a site's or an upper node's | in the turn | 0.34 us, 0.015 ns a byte |
 | Write a datagram | in the turn | 0.1 us, and 0.15 ns a byte unless a job wrote it |
 | Submit a job; take one back; refuse a block | in the turn | 0.08 us; 0.28 us; 0.3 us |
+
+## The exact rules in 0.7.0
+
+- **Network:** the live switch's own model. A datagram is through when the slowest link on its path has carried it. A long datagram is lost as often as its pieces would lose it, and any other as often as one packet. A stopped switch stops only the fronthaul.
+- **Servers:** virtual cores on the live scheduler, at the costs in `src/rig/sim/costs.h`, which were fitted to live servers. Sites and upper nodes take no time.
+- **PHY:** `simulation.phy: real` does the arithmetic, and `modelled` uses the real receiver's error tables. `auto` is real up to 48 carriers and 50 carrier-seconds. The keyed check is computed only for damaged datagrams.
+- **Kill:** the turn in progress may lose its last datagrams. A site's or upper node's kill waits up to a slot for such a turn.
+- **Disk:** a write takes 1 ms, 2 ns a byte and `disk.delay_ms`. A kill is a power cut, which tears that write and may undo unsynced creations and removals.
+- **Pause:** each queue keeps 8 MB. **Clock:** hosts start right, and a rebooted node asks for the time. **Replay:** nodes run the live filter. **Drain:** the node stops within a slot of leaving.
+- **Pool map:** each node runs the live follower. It looks at its start, every 10 ms, and within 5 ms of a change, where a live one may take a second.
+- **`simulation.mac: fapi`:** the devices go through `fapi::Site`, so that the marks are kept by the same code as for a MAC of your own.
+- **`simulation.core_stalls`:** each core stops for over 100 us 2.5 times a second, and for over 300 us every 8 s, 5 ms at most.
+
+Nodes start 20 ms before slot 0, and get 2 s to drain. Caches, memory bandwidth, copying for the spool and start-up time are not modelled.
+Half a second of Kestrel takes about a CPU-minute and 1.2 GB.

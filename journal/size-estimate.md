@@ -35,3 +35,45 @@ I expected the search to get faster, and on small networks it did not: 193 CPU-s
 For a surge on 12 sites, the steps before them fell from 25 to 8.
 
 **Going on after a stop** needs no saved state of the search. It is deterministic, so a log of the runs' results is enough.
+
+## The exact rules in 0.7.0
+
+### The estimate
+
+`--quick` prints the same JSON, with `mode` set to `estimated`. It makes the same search with dry runs:
+
+1. It draws the blocks that the sites would send, and prices each as a server does. Of a long scenario it takes the part in which surges and the trace ask for the most.
+2. It simulates up to 24 of the sites for 40 ms, to learn what the servers spend beyond those prices.
+3. It puts the blocks to the pool's own admission code, with one server or rack gone from the start. No packet is sent, and no block is decoded.
+
+It leaves out the moment of the crash, stalls, credits, and all events but surges. So it tends to be low, most of all for the link of a few TDD sites. The full search starts from it.
+
+### Results
+
+Kestrel's search was stopped after 80 CPU-minutes. It had rejected four sizes, from 5 x 12 cores up, two of them for refusals on the link. `region` takes 16 CPU-minutes.
+
+These two are **estimates** that no full search has confirmed. They took 13 and 21 CPU-seconds, or 12 and 11 s with six jobs on a loaded Intel Emerald Rapids.
+
+| network | options | estimate | boxes' cores | gain | without the spare |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel` | `--quick` | 5 x 11 cores, 70 Gbit/s | 276 | 5.0 | 6.3 |
+| 240 made-up sites like those of `mixed`, whose worst hour has 80% of their peaks | `--quick --server-cores 16` | 8 x 16 cores, 324 Gbit/s | 388 | 3.0 | 3.5 |
+
+Many of those sites need just about one core, so the gain is fragile: before admission counted what partners may grant, the same pools had gains of 4.6 and 2.1. The checks below were made then.
+Each held in one simulated run of 0.2 s on another seed, with its busiest server killed. But Kestrel's is below the sizes that its stopped search rejected. On smaller networks, with `--seconds 0.2`, and `--runs 20` for the search:
+
+| network | estimate | full search |
+| --- | --- | --- |
+| 12 sites, DDDSU | 3 x 4 cores, 17.4 Gbit/s | 4 x 2, 23.1 |
+| 24 sites | 3 x 4, 11.1 | 3 x 5, 14.5 |
+| 48 sites on DPDK | 3 x 4, 19.8 | 3 x 4, 20.8 |
+| 16 sites on DPDK, 15% up and 30% down | 3 x 5, 25.3 | 4 x 4, 29.8 |
+| 12 mixed sites, all at their peaks | 3 x 5, 42.0 | 3 x 5, 44.3 |
+| 24 mixed sites on DPDK, all at their peaks | 3 x 5, 58.5 | 4 x 4, 67.8 |
+| 30 sites of three 20 MHz carriers, three racks | 3 x 4, 7.09 | 3 x 4, 8.29 |
+
+So the estimate's link was 5 to 25% low. The cores of its boxes were from 28% low to 11% high.
+
+The gain is mostly that a box has at least one whole core. So it is large for many quiet sites, and small for few or busy ones, where the spare server takes most of it.
+
+On 0.3.0, the answers for five networks, `region` among them, each held for 1 s on 19 or 20 of 20 other seeds, losing each server or rack in turn.

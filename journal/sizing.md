@@ -96,3 +96,13 @@ Those 20 runs are of `sized.yaml`, which leaves out the charge for large servers
 | **Give both, and play the second** | chosen. On `inventory.yaml` with 20 runs it is 15.5 Gbit/s beside 7.75, and takes 104 s in place of 84 |
 
 The second starts from twice the link, and is not bisected. So it is too large where the downlink decides the link.
+
+## The exact rules in 0.7.0
+
+Each run has its own seed and loses a different server, before any event or row of a trace. Three runs in seven lose it within a surge instead, or at a row of the trace, drawn by its PRBs. That loss replaces the scenario's own lasting kill.
+Several such kills are exit 2, as is another event on a server that a pool of three lacks, unless `--keep-servers` is given.
+Refusals and blank slots are judged over all of a step's runs together, against the limits of `held`.
+Cores and link are bisected apart, then come the margin and the ports. The final runs must stay within a fifth of those limits, and 19 of 20 hold by themselves (also of those that crash in a surge or trace), or whatever brings them there grows. If nothing does, they must stay within the limits themselves.
+The progress lines call the larger sizes that it tries `much more`, and that last step `no reserve`. Each step stops as soon as its size cannot hold.
+
+The simulator's costs are one machine's, and `size` adds 1.8% for each core of a server above four. UDP is priced with no bundles, as on a real network, and `sized.yaml` keeps both. Play `sized.yaml` live before you buy.

@@ -41,3 +41,36 @@ O-RAN's frame number wraps every 2.56 s, so each datagram also carries the 64-bi
 
 **Wrong guess.** We expected the link's bytes to be the scarce thing everywhere. On one machine they are not: what limits a server is
 moving those bytes between its own cores. See [the-turn.md](the-turn.md).
+
+## The exact rules in 0.7.0
+
+### An uplink slot
+
+T is the end of the slot on the air. Times are for the defaults; `protocol/timing.cpp` derives them from the deadline, the leads and the fibre.
+
+| When (us) | Step | Code |
+| --- | --- | --- |
+| T-1500 | The site sends its plan to the pair | `ru/uplink` |
+| by T-1155, or T-615 if it waits for link bytes | The owner grants or refuses each block | `server/admission/uplink_admission` |
+| T-400 | The standby admits, unless the owner has said that its answer has left | the same |
+| T to T+500 | The site sends the granted samples, evenly paced, to both servers. Under TDD it may take longer | `ru/uplink` |
+| on arrival | Both keep the datagrams unread. The granting server queues a task for each code block, the cheapest first within a slot | `server/uplink/decoder` |
+| then | It verifies the block, holds it and copies it to its partner, which holds it, passes it up and sends the ACK. After a NACK, both keep the samples | `server/storage/store`, `soft_store` |
+| T+1430, or once the other is silent | The partner decodes what has no result, as far as it has time, cheap blocks first | `server/uplink/uplink` |
+| T+2000 | Every attempt without an ACK ends as a NACK | `ru/uplink` |
+| within a slot of the ACK | The site reports each user's *mark*: how far it is acknowledged without a hole. It repeats up to 256 unanswered marks a report, in turn, or 8 while the upper node is silent | `ru/mark_reporter` |
+| then | The endpoint delivers blocks below the mark, in order, and confirms them once the application has synced. Only then are the three copies freed | `upper/stream`, `server/storage/releaser`, `ru/custody` |
+
+A datagram costs more than all that a site's slot has to say, so messages wait for company: grants for a downlink datagram until T-700, and ACKs for the rest of their slot's until T+775.
+
+### A downlink slot
+
+S is the start of the slot on the air.
+
+| When (us) | Step | Code |
+| --- | --- | --- |
+| S-1500 | The endpoint hands the slot's blocks to both servers | `upper/endpoint` |
+| by S-1225, or S-675 if it waits for link bytes | The owner admits each carrier, and queues a job that encodes it into whole datagrams | `server/downlink/downlink` |
+| S-1130 to S-630 | It sends them, evenly paced | the same |
+| S-320, or S-880 if the owner is silent | The standby encodes and sends what the owner has not, if it has time | the same |
+| S-50 | The gate airs each carrier that is whole, and blanks the others | `ru/downlink_gate` |

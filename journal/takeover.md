@@ -57,3 +57,19 @@ Admission keeps the queue under 650 us, and a server's turn handles about 30 ful
 simulated scenario has a deadline of 3 ms and the live one 6 ms.
 
 The history first dated a takeover by the start of its turn, which would have hidden the time spent queueing. It is now dated when the turn's last block has been queued.
+
+## The exact rules in 0.7.0
+
+| Event | After | What happens |
+| --- | --- | --- |
+| A partner falls silent | 200 us; up to 600 after false alarms | The other server decodes from the samples that it has, encodes the downlink, and copies to a spare |
+| A site gets no echo from a server | 4 ms | It names a new pair, with the standby as owner. A site that hears no server keeps its pair |
+| A server alone does not hear the site's upper node | 22 ms | The site moves to another, until it does |
+| A server's decoder fails nine blocks in ten | 64 NACKs | The site moves to another for 4 s |
+| A server loses a tenth of its packets, or stalls most of the time | under 50 ms | The site moves to another, until that one is well again |
+| The owner and the standby give each other up, as when the pool splits | 4 ms | The site takes a standby that reaches the owner. Each part of the pool has only its own share of the link, so a small part refuses more |
+| A server answers probes, and gets no plans | 4 ms | The site tries it ever more seldom, down to every 4 s |
+| An upper node falls silent | 22 ms | If the applications share their storage, the others take its sites. Their claims keep it from saving or confirming anything more. This needs the map's store |
+| A server returns | 1 ms | It stands by and fetches soft state, and owns the site again after a full round of HARQ |
+
+Soft state is the samples of a block's failed attempts, kept for `harq.soft_state_ms` after a plan last named it. Losing it costs only time.

@@ -21,3 +21,14 @@ can only refuse when it covers an admission.
 **Fuzzing.** An input is a script of datagrams and waits for one node. Random bytes would never get a plan, its samples and a
 partner's heartbeat into the right windows, so the mutator records fresh scripts from a busy pool and changes one step at a time.
 The price is speed: a few hundred scripts a second under ASan and UBSan, each of up to several hundred datagrams.
+
+## The exact rules in 0.7.0
+
+### Adding code
+
+`tests/support/stage.h` runs real nodes on a virtual clock while a test plays the rest. `ranpool::planted` and `build/ranpool-planted` have the planted bugs. A scenario in `tests/cases` is a test of its `# expect:` lines.
+
+### Models
+
+`tests/model/streams.pml` is a Promela model of runs, ledgers and turns, which `tests/model/check-model` searches with Spin. Each size must hold, and each `NO_` macro, which takes one rule away, must give its own counterexample.
+`ctest --test-dir build -L model` plays the quick cases. The script plays them all in some minutes, and `check-model large` the three largest. Only the planted bugs tie the model to the code, so change it with its rule.

@@ -63,3 +63,10 @@ attempts went unsent. The room for them is now worked out from the settings, and
 ## Cost
 
 See [Performance](../docs/performance.md#the-third-copy). Without the third copy, the power-cut case delivers 25,055 of 33,135 acknowledged blocks.
+
+## The exact rules in 0.7.0
+
+While the upper layers are away, attempts are refused once `radio.kept_mb` or `pool.held_mb` is full, or 64 blocks above their user's mark. The last quarter of each is
+for blocks at the mark, and each upper node has its own share of `held_mb`, as has each site while its upper node is there. With the copies of dead and draining servers, a server holds at most twice `held_mb`, 64 MB and what it restored from its spool.
+No attempt is sent without its third copy. Where memory is short, or after 48 attempts, a block that has no ACK starts afresh: the site drops its samples, and the servers what they made of them.
+They keep only the passed parts of a block that is decoded in parts. Once whole, it is sent to the site as its own third copy, and acknowledged at its next attempt.

@@ -92,3 +92,17 @@ The rest is in parts of under 0.15 us. Drawing noise from a table would have sav
 
 Across namespaces, with a 1 Gbit/s link and more load than fits, the sites' interfaces carried 120% of the link when admission charged one copy, and
 62% when it charged both (`tests/namespaces`, time stretched 25 times; the run includes 60 ms after the traffic ends).
+
+## The exact rules in 0.7.0
+
+Nothing is IP-fragmented. Fronthaul datagrams fit `fronthaul.mtu`. Inside the office, messages share datagrams of up to 60,000 bytes, which travel in *pieces* that fit (`live/pieces.h`). A lost piece loses its datagram. What a router says of a path's MTU is ignored.
+
+A larger block, or a carrier's larger downlink slot, gets a *long* datagram of its own. A block may have 262,144 bytes, where NR's largest has 159,749.
+One parity piece follows for each 16 pieces, and stands in for any one of them. So where 1% of packets are lost at random, a block of 150 kB arrives at the first try 92 times in 100 with an MTU of 1500, and 99 times with 9000.
+
+A holder reminds the upper node of each unconfirmed block, and sends it again only if that node lacks it. Such repeats go a packet or a block at a time, take at most half of `pool.port_gbps`, and slow down while they are lost. An upper node's downlink takes at most three fifths of its port.
+
+### UDP
+
+The kernel charges mostly by the packet, so full packets for one shard cross it together as a *train*, by GSO and GRO. Leave those offloads on. On the wire they are ordinary packets.
+A train's packets must be of one size, so a datagram that comes within 96 bytes of filling its packet is padded. Its first byte is then `0x13` in place of `0x11`, and the packet's last byte counts the padding.

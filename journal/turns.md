@@ -38,3 +38,14 @@ It drains like any other, and stops once it has left. One that lacks the address
 - An upper node cannot start without the store.
 - A pool whose hosts each have a copy of the folder, and no etcd, has no common store. 0.6.0 stopped its replaced nodes, and this does not. The fault tests that expect a stop now use etcd or a shared folder.
 - A node forgets at a restart how far it had followed the map, so it obeys a store that has gone back meanwhile. That can make blocks late, and drops none.
+
+## The exact rules in 0.7.0
+
+**A server or a site** keeps a random id in `DIR/NODE.id`. Once it has heard its peers and the store is reachable, a new id *retires* the last. A site's upper node writes that for it. The map lists retired ids, and its version does not move.
+
+| a node | does this |
+| --- | --- |
+| is retired | It learns that from the store, or from a peer that has read it. It takes no new work, hands over its blocks, and exits with 4. Without the address it can only send them, and exits after 3 s with no progress. It then runs on only if it has blocks that are in neither a spool nor a state file |
+| hears of that from nobody | It serves whoever it reaches, and its blocks count. A host whose address has gone to its replacement is in that case, so give it the address for a moment, or `ranpool salvage` its spool |
+| cannot save an id | It logs that, and serves. It retires nobody, and cannot be retired |
+| shares its id with another, by a shared or cloned folder | Whichever has the address serves, so only one may have it at a time |

@@ -54,3 +54,20 @@ An earlier search found [U165](bugs/U165-marked-orphan-counted-as-lost.md), whic
 - The nodes of `ranpool run` keep their ledgers in their own memory, and are not failed over. A lock on shared memory could be held by a paused process.
 - A node asks the time only of the sites that are dealt to it. If all of those are off, it no longer follows the pool's clock in small steps.
 - Servers and sites remember a site's term. To go back to an application that shares nothing, restart them all.
+
+## The exact rules in 0.7.0
+
+A site's *term* counts the times that an upper node has taken it. Servers and the site follow the highest.
+
+| Event | What happens |
+| --- | --- |
+| A site is moved, or its node is drained | The new node claims the site's ledger, and delivery waits while it reads that. The old node hands in the downlink until 32 ms after that, so no slot is blank. A user that attaches meanwhile starts at the end of that time |
+| No server has heard a node for 22 ms, or it has not heard most of them for 32 ms | The other nodes share its sites. Delivery and downlink are back once they have read the ledgers. If a node does not take its share, the next one does after 16 ms. `RanpoolSitesFailedOver` fires |
+| That node was only paused or cut off | The storage refuses its writes, so it confirms nothing more. It gives the sites up, and runs on |
+| A node in service has heard most servers for 500 ms | It takes back the sites that belong to it, as in a move |
+| The map's store is away | No move or takeover begins, and one that has claimed its ledger finishes. A dead node's sites wait for the store |
+| The storage lacks a site's latest ledger | The node leaves the site to the last one, and `RanpoolSitesCannotMove` pages. Give it the right storage, or `adopt` the site if the storage was restored |
+| A site's log is damaged, or the application throws while it is read | The node leaves the site to the last one and logs the cause, and `RanpoolSitesCannotMove` pages. Mend the cause, and start the last node, which exits until then |
+
+Leave each node the time and the port for its share of another's sites. A node is taken over only when it is silent, so `drain` one whose application is merely slow or cannot sync. One that has never started keeps its sites until you move them or remove it. So does one that is down while the map's store is emptied and every server restarts.
+"Most" is more than half of the servers that are not drained or out, or half with the first of them. With fewer than that running, no site moves.

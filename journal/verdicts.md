@@ -62,3 +62,66 @@ After a site's or an upper node's restart its arrivals are drawn afresh, and the
 
 They could be deployed. Compiling them out of the program would need a second build of the three nodes, and would break the tutorial and the second checker,
 which plant one through `ranpool simulate`. They are refused instead wherever a node could carry real data: by `configure`, the library and a start by hand.
+
+## The exact rules in 0.7.0
+
+### What is checked
+
+- `one_outcome`: an attempt has one outcome, by its deadline on the site's clock. A block is acknowledged once, and delivered once intact or named as lost. Without an ACK it comes only in doubt, from a rebooted or removed site. A `recovered` block has arrived, and may come a second time only as `may_repeat`.
+- `two_copies`: at the ACK, servers in two failure domains have held the device's bytes, not counting one dead for 10 ms (up to 50 with a longer `pool.silence_us` or deadline, jitter or unsure clocks). None holds other bytes. Every acknowledged block is delivered, whatever the faults.
+- `in_order`: a user's blocks and gaps come as 0, 1, 2. While its site stands, a gap covers only blocks whose last attempt has `gives_up`. An acknowledged block is `recovered` only once its user has lost its site. A user ends once, after it left or its site rebooted or was removed.
+- `downlink`: a slot is aired at most once, by its own site, and equals the checker's encoding of what was submitted.
+- `on_time`: `on_time_share_pool` is at least 0.999, with at most 1% of admitted slots rig-late, both over the run and within each surge. A site that makes wide blocks at true time nearly always counts as late, so a rig-late slot may still be the pool's fault.
+
+A late slot is excused only where no other server could have helped. From 20 ms before its plan to its deadline, one of these must have been so:
+
+- Its site or the switch was stopped, or an event lost half of its packets or more. One that names servers excuses only its first 50 ms, if two others are left.
+- A partition left its site no two running servers, in different failure domains, that reached it and each other.
+- A partition began that cut its site from a server or two servers apart, so the site had no time to leave them. One that cuts off the same nodes again within a second does not count.
+
+It is also excused if the switch recorded that it lost, corrupted or misrouted that site's plan, grant, samples, offer, copy or verdict of that slot. A stopped server or upper node excuses nothing.
+Loss that `gather --event` tells of has no such record, nor has a stored run whose switch kept none. It excuses as many slots in each step of the charts (10 ms, or 1/400 of the run) as its rate can hit of that step's uplink packets, with a margin of five standard deviations.
+
+On separate machines order comes from cause, so clocks may drift. A server records each ACK that it sends, with the server whose copy or receipt it had by then, and both must have recorded their holds.
+`gather` dates nothing at an upper node before what its site recorded ahead of a report that it had received. Estimated clocks give durations, and decide only where such a record is missing.
+What a host may have lost with its power is counted under `history` as unverified. That reaches to its restart if no other node saw it fall silent.
+
+The check takes a number for one block, so it reports a site whose state was rolled back as breaking `one_outcome`.
+What the application lost in a reboot or a restore is owed again, and counts once. `stuck_users` went without ending, or have a block that was neither acknowledged nor given up and named.
+
+### report.json
+
+What was offered is found by drawing the devices' own arrivals again, but for the last 10 slots. They are sent over each carrier's air as if the pool took everything, after the retransmissions of blocks that failed to decode.
+So a burst that waits for the air does not count against the pool, and one that waits behind refusals or for a thin link does. A surge asks for at most half a carrier.
+A trace counts in full. So does a carrier whose mean load and retransmissions exceed its air, but for 25 slots of it. A site or upper node that restarts draws new arrivals, and so does the checker. After an outage long enough to fill a carrier's queue, the two draws differ, and the share is only as good as the mean.
+
+`missed_slots_by_cause` shows coincidence, not proof. It blames the first of: `rig`, `site_down`, `clock`, `link` (drops, impairment or partition), `server_down` (stopped or back within 20 ms),
+`no_grant` (no answer to the plan), `server_stall` (over 250 us) and `pool`.
+
+A downlink slot is `unsubmitted` if its upper node never got to it, being dead, stalled or wrong about the time, and the scenario's draw has data in it. Its cause is `outage` or `rig`.
+An outside application has no draw, so it is taken to have had data for a carrier as often as when it was asked. A run that 0.6.0 or an earlier release recorded has no such slots.
+
+`downlink.blank_for` adds up to `downlink.blank`, and also shows coincidence. It blames the first that applies between a slot's submission and its start:
+
+| cause | meaning |
+| --- | --- |
+| `outage` | an event stopped the site, its upper node or the switch, or moved its clock |
+| `rig` | the upper node or the switch ran over 250 us late, or the site slept through the slot |
+| `link` | drops, impairment or partition |
+| `server_stall` | a server ran over 250 us late, or an event struck one |
+| `server_late` | none of those |
+| `refused` | the nodes' count of slots that they shed or rejected, which is taken out of the others from the last upwards |
+
+### History lines
+
+Each node's lines keep their order. `t_us` is true air time, and `deadline_us` moves with the site's clock. `user` is `generation * places + place`, and `seq` counts its blocks from 0.
+
+| node | `ev` |
+| --- | --- |
+| site | `attempt`, with its `end`, and maybe `gives_up` or `held_back`; `air`, unless blank; `forgot` its devices and kept samples; `leave`, or `dismiss` on removal, after `seq` ACKs |
+| server | `hold`, in this `life` |
+| upper | `submit`, whose `digest` is of its encoding; `deliver`, maybe `in_doubt`; `recovered`, with `in_doubt` and `may_repeat`; `gap`, from `seq` up to `next`, maybe `given_up`; `orphan`; `end`, maybe `unsettled`, whose `seq` follows the last that this life passed; `undo`, when a start finds that the application has lost a `carrier`'s latest `calls`, each of which was a `deliver`, `recovered`, `gap` or `end` |
+| upper, with `--all` | `resume`, with a digest of the `ledger` that a start found for a `site`; `note`, for a change of it that has no other line |
+| upper, before 0.7.0 and at an import of cursors | `rewind` of a place to `seq` after a reboot; `aside`, for a user with its own cursor at `seq` |
+| switch, with `--all` | `plays_loss`, for the event that starts at `from_us`; `lost_packet`, of a `site` and `slot` |
+| any, with `--all` | `acknowledge`, with `heard_from`; `takeover`; `combine`, `held` of `wanted` transmissions; `late`; `start` |

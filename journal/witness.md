@@ -26,3 +26,19 @@ The other three are wide, since each covers a whole stretch or schedule: a repla
 With those three taken out, 8,000 schedules from seed 91200000 had no silent loss, and 6,687 blocks were still excused. So the wide excuses hide very little, and nearly all that is excused was acknowledged by a host that was cut off and then destroyed.
 
 The same small searches found [L137](bugs/L137-a-user-waits-for-a-block-that-came-late.md) and [L138](bugs/L138-third-copy-freed-after-a-rollback.md), which 120,000 earlier schedules had not. A clean search of 100,000 therefore says little about bugs that need four faults within a few milliseconds.
+
+## The exact rules in 0.7.0
+
+A history cannot tell of a node that runs twice or goes back in time. So the events `restore` and `replace` need `simulation.ends: witness`, which puts two small ends around the shipped nodes, and has them report to one record that no fault touches.
+The site's MAC goes through `fapi::Site`, and draws its bytes afresh in each life, so a clone gives the same numbers to other blocks. Each place starts a block in a share `traffic.uplink_load` of the slots. There is no downlink, and no `surge`, `fade`, `clock` or `drain` event.
+An operator starts a node again that exits with 4: an upper node after `pool adopt`, and any other from a new folder. `ranpool simulate` prints the nodes' logs and the verdict, and writes no files.
+
+Such a schedule fails if:
+
+- an acknowledged block never reaches an application, though its site kept its memory, or a server was told to free it;
+- the application lacks an acknowledged block at the end and nothing pages, unless it is one of the cases in which nothing can. Those are counted apart. They include a replacement that is stopped with its copies when the old host returns, if it is a server, or a site that its upper node never reached;
+- `deliver` repeats or skips a number, goes on after an end, or vouches for a block that had no ACK;
+- a block comes twice with no flag, or at all though no site went back; or it comes late though every server answered;
+- 1.5 s after the last fault a site is unserved, a block is still held, or a retired site has not handed over.
+
+A page is for all of an upper node's sites, so half of these schedules have one site.
