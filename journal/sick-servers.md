@@ -43,7 +43,7 @@ That moved nobody, but the pings still harmed pools that had no sick server. The
 - The 3 ms are what keeps the examiner out of ordinary life. A quiet pool, a crash with a restart, one stall of 3 ms and five kinds of overload started no exam on three seeds each, and sent as many datagrams as before, with the same results. For that, no message has grown either.
 - The slow pace of 1309 us was meant to keep step with nothing, and was within 1% of the stalls' period. That is the likely cause of the 1.01%: the pace was changed with the rule for misses, but that case has no miss.
 - Live, in time stretched ten times on a host with four runnable threads a core, a site convicted a server in 2 of 60 plays that made none sick, for 12 of 95 and 14 of 72 late pings. That led to the last step. After it, none of 60 did.
-- Stalls of 0.7 ms in every 1 ms keep step with the echoes. One site of four then had no bad result, and stayed, with no slot late or blank.
+- Stalls of 0.7 ms in every 1 ms keep step with the echoes. The server answers two plans each time that it wakes, so no echo is missing, and its standby hides the rest. A standby that sends the downlink for 10 ms now starts an exam too ([H301](bugs/H301-stalls-in-step-with-the-echoes.md)).
 - Under 5% loss on every link nobody moves, and as many slots are on time as before, but the exams add 45% to the datagrams.
 
 ## A split

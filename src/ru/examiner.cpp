@@ -12,6 +12,8 @@ namespace {
 // The bad results of one crash or one stall come within this time, and start no exam.
 constexpr Nanos kOneEvent = millis(3);
 constexpr Nanos kTroubleIsForgotten = millis(100);
+// Longer than a standby covers for an owner that has crashed.
+constexpr Nanos kLongestCover = millis(10);
 constexpr Nanos kPingEvery = micros(250);
 // While one server alone loses pings. One that is only late may be overloaded, and is not pressed.
 constexpr Nanos kPressEvery = micros(60);
@@ -51,6 +53,13 @@ void Examiner::on_bad_result() {
   if (age_ < overloaded_until_) return;
   if (std::exchange(last_trouble_, age_) < age_ - kTroubleIsForgotten) trouble_began_ = age_;
   has_cause_ |= age_ > trouble_began_ + kOneEvent;
+}
+
+// Stalls that keep step with the echoes leave no gap between them, and the standby hides all else.
+void Examiner::on_cover() {
+  if (age_ < overloaded_until_) return;
+  if (std::exchange(last_cover_, age_) < age_ - kOneEvent) covers_began_ = age_;
+  has_cause_ |= age_ > covers_began_ + kLongestCover;
 }
 
 void Examiner::on_overload() { overloaded_until_ = age_ + kOverloadLasts; }

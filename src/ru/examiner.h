@@ -21,6 +21,8 @@ class Examiner {
 
   /// Something that the pair owed the site came late, or not at all.
   void on_bad_result();
+  /// The standby has sent downlink in its owner's place.
+  void on_cover();
   /// A server has refused work for want of time. For a while, lateness is no sign of sickness, and loss alone
   /// counts.
   void on_overload();
@@ -85,6 +87,8 @@ class Examiner {
   Nanos age_ = 0;  ///< counted in plans, so that no step of the clock changes a rest
   Nanos trouble_began_ = kLongAgo;
   Nanos last_trouble_ = kLongAgo;
+  Nanos covers_began_ = kLongAgo;
+  Nanos last_cover_ = kLongAgo;
   Nanos overloaded_until_ = kLongAgo;
   Nanos exam_began_ = 0;
   Nanos next_exam_ = 0;

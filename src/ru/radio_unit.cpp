@@ -65,6 +65,8 @@ class RadioUnit final : public node::Node {
             slot = context.slot;
             gathering = context.submitter == 0 ? nullptr : gate_.open(context, datagram);
             if (context.submitter != 0 && gathering == nullptr) examiner_.on_bad_result();
+            if (gathering != nullptr && datagram.envelope.from == chooser_.pair().standby)
+              examiner_.on_cover();
             return true;
           });
         case fronthaul::kRealTimeControl: {

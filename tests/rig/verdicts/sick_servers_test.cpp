@@ -74,10 +74,11 @@ TEST_F(SickServer, ThatStallsMostOfTheTimeIsNamedWithin50Ms) {
   }
 }
 
-// A site whose echoes all fall between the stalls has no bad result, and so no cause to leave.
+// No echo is missing then. The sites that it owns notice that their standby keeps sending the downlink.
 TEST_F(SickServer, ThatStallsInStepWithTheEchoesIsNamedBySomeSiteAndMakesNoneLate) {
   stall_for_50_ms(1000);
   EXPECT_GT(at_sites(Counter::servers_found_sick), 0);
+  expect_named_by_its_sites(NodeId::server(2));
   EXPECT_EQ(at_sites(Counter::sick_server), 3 * at_sites(Counter::servers_found_sick));
   EXPECT_EQ(at_sites(Counter::missed), 0);
 }
