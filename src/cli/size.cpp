@@ -27,6 +27,9 @@ namespace {
 namespace sizing = rig::sizing;
 
 constexpr const char* kBestFile = "best-so-far.json";
+constexpr const char* kAnswerFile = "size.json";
+constexpr const char* kPageFile = "size.html";
+constexpr const char* kSizedFile = "sized.yaml";
 
 struct Arguments {
   std::filesystem::path scenario;
@@ -96,6 +99,15 @@ void make_folder(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder, error);
   if (!error && access(folder.c_str(), W_OK) != 0) error.assign(errno, std::generic_category());
   if (error) throw InputError(fmt::format("cannot write to {}: {}", folder.string(), error.message()));
+}
+
+/// After a stop, or if no size holds, it would pass for this search's.
+void remove_earlier_answer(const Arguments& arguments) {
+  for (const char* name : {kBestFile, kAnswerFile, kPageFile, kSizedFile}) {
+    std::error_code absent;
+    if (!std::filesystem::equivalent(arguments.out / name, arguments.scenario, absent))
+      std::filesystem::remove(arguments.out / name);
+  }
 }
 
 ExitStatus status_of(const rig::Scenario& scenario, const sizing::Verdict& check) {
@@ -251,7 +263,10 @@ ExitStatus run_size(const Arguments& arguments) {
   network.pooled.duration = network.boxed.duration =
       sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
   whole.duration = std::max(whole.duration, scenario.duration);
-  if (!arguments.out.empty()) make_folder(arguments.out);
+  if (!arguments.out.empty()) {
+    make_folder(arguments.out);
+    remove_earlier_answer(arguments);
+  }
 
   const int threads = arguments.jobs > 0 ? arguments.jobs : rig::usable_cores();
   sizing::Estimator estimator(scenario, options, threads);
@@ -273,10 +288,10 @@ ExitStatus run_size(const Arguments& arguments) {
   if (arguments.quick) sizing::mark_as_estimate(summary, estimator.run_length());
   fmt::print("{}\n", summary.dump(2));
   if (!arguments.out.empty()) {
-    rig::write_text(arguments.out / "size.json", summary.dump(2) + "\n");
-    rig::write_text(arguments.out / "size.html", sizing::page(summary, steps));
-    rig::write_text(arguments.out / "sized.yaml", rig::to_yaml(sizing::at_size(whole, *answer.size)));
-    fmt::print(stderr, "Page: {}\n", (arguments.out / "size.html").string());
+    rig::write_text(arguments.out / kAnswerFile, summary.dump(2) + "\n");
+    rig::write_text(arguments.out / kPageFile, sizing::page(summary, steps));
+    rig::write_text(arguments.out / kSizedFile, rig::to_yaml(sizing::at_size(whole, *answer.size)));
+    fmt::print(stderr, "Page: {}\n", (arguments.out / kPageFile).string());
   }
   return status_of(scenario, answer.check);
 }

@@ -27,3 +27,18 @@ class SizeResume(FaultTest):
         for part in ("limits", "confidence", "without_multicast"):
             self.assertEqual(list(quick[part]), list(full[part]))
         self.assertEqual(list(quick), list(full))
+
+    def test_size_that_finds_none_leaves_no_earlier_answer(self) -> None:
+        size(write("net.yaml", SMALL), *SHORT, "--quick")
+        hopeless = (
+            "--runs",
+            2,
+            "--set",
+            "duration_s=0.05",
+            "--set",
+            "events=[{at_s: 0, do: impair, loss: 0.4}]",
+        )
+        self.assertEqual(size("size/sized.yaml", *hopeless)[1], {})
+        self.assertEqual(sorted(file.name for file in Path("size").iterdir()), ["runs.jsonl", "sized.yaml"])
+        size("net.yaml", *hopeless)
+        self.assertFalse(Path("size/sized.yaml").exists())

@@ -59,6 +59,30 @@ TEST(Day, HasTheLinkOfItsOwnWorstHour) {
   EXPECT_NEAR(day.pooled.traffic.downlink_load, 0.3, 1e-6);
 }
 
+// V290.
+TEST(Day, HasTheLinkOfAnHourThatNoFactorReaches) {
+  const Scenario scenario = with_sheet(kTwoSites);
+  for (const char* then : {"100%,0", "100%,1%"}) {
+    const std::string rows = "site,hour,ul_prb_util,dl_prb_util\n" + day_of_rows("Office", 3, then, "0,60%") +
+                             day_of_rows("Homes", 3, "100%,0", "0,60%");
+    const Day day = day_of(scenario, read_hourly_loads(scenario, rows, "day.csv"), 0).value();
+    ASSERT_EQ(day.worst_hour, 3);
+    EXPECT_NEAR(day.pooled.traffic.uplink_load, 1, 1e-6);
+    EXPECT_NEAR(day.pooled.traffic.downlink_load, 0.6, 1e-6) << then;
+  }
+}
+
+// V291.
+TEST(HourlyLoads, TellNamesakesApartByTheirIds) {
+  const Scenario scenario = parse_scenario(
+      "{}", {R"(cells="site_id,site,cell_id,cell,prbs\n1,Mall,11,A,51\n1,Mall,12,A,51\n2,Mall,21,A,51\n")"});
+  const std::string rows = "site_id,site,cell_id,cell,hour,ul_prb_util,dl_prb_util\n" +
+                           day_of_rows("1,Mall,11,A", 0, "20%,0") + day_of_rows("1,Mall,12,A", 0, "30%,0") +
+                           day_of_rows("2,Mall,21,A", 0, "40%,0");
+  const HourlyLoads loads = read_hourly_loads(scenario, rows, "day.csv");
+  for (const int id : {0, 1, 2}) EXPECT_NEAR(loads.carriers.at(id).value()[0][0], 0.2 + 0.1 * id, 1e-9);
+}
+
 TEST(HourlyLoads, AreReadByCellOrSiteAsPeopleSaveThem) {
   const Scenario scenario = with_sheet(std::string(kTwoSites) + R"(Homes,c,50,18,5%,5%\n)");
   std::string rows = "\xEF\xBB\xBFPRB report\n\nSite,Cell,Hour,UL PRB Util (%),DL PRB Util (%)\n" +

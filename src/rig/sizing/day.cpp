@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <functional>
 #include <numbers>
 
 #include "rig/scenario/carrier_mix.h"
@@ -66,15 +67,36 @@ void add(Day::Demand& sum, const Day::Demand& more, double times) {
   for (std::size_t way = 0; way < 2; ++way) sum.gbps.at(way) += times * more.gbps.at(way);
 }
 
-/// Each site in the hour that `hour_of` has for it, with each direction's loads times its `factors`.
-Scenario in_hours(Scenario scenario, const std::vector<Hours>& loads, const std::vector<int>& hour_of,
-                  std::array<double, 2> factors) {
+/// Where one direction's loads come from.
+struct Source {
+  int hour = 0;
+  double factor = 1;
+};
+
+/// The worst hour's loads, raised to the direction's most traffic. No factor gets there from nothing, or past
+/// a full carrier, and then the hour that has that traffic serves.
+Source source_of(const Day& day, const std::vector<Hours>& loads, std::size_t way) {
+  const auto gbps = [&](const Day::Demand& hour) { return hour.gbps.at(way); };
+  const auto* peak = std::ranges::max_element(day.hours, {}, gbps);
+  if (const double then = gbps(day.hours.at(day.worst_hour)); then > 0) {
+    const double factor = gbps(*peak) / then;
+    const auto fits = [&](const Hours& hours) { return factor * hours.at(day.worst_hour).at(way) <= 1; };
+    if (std::ranges::all_of(loads, fits)) return {day.worst_hour, factor};
+  }
+  return {static_cast<int>(peak - day.hours.begin())};
+}
+
+Scenario in_hours(Scenario scenario, const std::vector<Hours>& loads,
+                  const std::function<Source(int site, std::size_t way)>& source) {
   for (int site = 0; site < scenario.settings.sites; ++site) {
     CarrierId id = site * scenario.settings.carriers_per_site;
     for (Inventory::Carrier& carrier : scenario.inventory.sites[site].carriers) {
-      const auto [up, down] = loads[id++].at(hour_of[site]);
-      carrier.utilisation = {std::min(up * factors[0], 1.0), std::min(down * factors[1], 1.0)};
+      for (std::size_t way = 0; way < 2; ++way) {
+        const auto [hour, factor] = source(site, way);
+        carrier.utilisation.at(way) = factor * loads[id].at(hour).at(way);
+      }
       carrier.busy_hour.reset();
+      ++id;
     }
   }
   apply_inventory(scenario);
@@ -134,15 +156,10 @@ std::optional<Day> day_of(const Scenario& scenario, const HourlyLoads& measured,
   }
 
   day.worst_hour = worst_of(day.hours);
-  std::array<double, 2> raised = {1, 1};
-  for (const Day::Demand& hour : day.hours) {
-    for (std::size_t way = 0; way < 2; ++way) {
-      if (const double then = day.hours.at(day.worst_hour).gbps.at(way); then > 0)
-        raised.at(way) = std::max(raised.at(way), hour.gbps.at(way) / then);
-    }
-  }
-  day.pooled = in_hours(scenario, loads, std::vector(settings.sites, day.worst_hour), raised);
-  day.own_peaks = in_hours(scenario, loads, own_worst, {1, 1});
+  const std::array sources = {source_of(day, loads, 0), source_of(day, loads, 1)};
+  day.pooled = in_hours(scenario, loads, [&](int /*site*/, std::size_t way) { return sources.at(way); });
+  day.own_peaks =
+      in_hours(scenario, loads, [&](int site, std::size_t /*way*/) { return Source{own_worst[site]}; });
   day.assumed = in_words(day, measured, shaped, flat, quiet_share);
   return day;
 }

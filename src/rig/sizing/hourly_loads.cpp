@@ -89,20 +89,34 @@ class HourlyCsv {
     return share;
   }
 
+  /// What the sheet may call the row's site or cell, in the order to try: it tells namesakes apart by their
+  /// ids.
+  std::array<std::string, 2> names(Column name, Column id) const {
+    const auto word = [&](Column column) { return text::lower(text::one_line(field(column))); };
+    return {fmt::format("{} ({})", word(name), word(id)), word(name)};
+  }
+
+  int site() const {
+    for (const std::string& name : names(Column::kSite, Column::kSiteId)) {
+      if (const auto found = sites_.find(name); found != sites_.end()) return found->second;
+    }
+    fail(Column::kSite, "which the scenario's sheet does not have");
+  }
+
   /// The row's cell, or without one all of its site's.
   std::vector<CarrierId> carriers() const {
-    const auto site = sites_.find(text::lower(text::one_line(field(Column::kSite))));
-    if (site == sites_.end()) fail(Column::kSite, "which the scenario's sheet does not have");
-    const Column column = headings_.has(Column::kCell) ? Column::kCell : Column::kCellId;
-    const std::string cell = text::lower(text::one_line(field(column)));
-    std::vector<CarrierId> ids;
-    CarrierId id = site->second * scenario_.settings.carriers_per_site;
-    for (const Inventory::Carrier& carrier : scenario_.inventory.sites[site->second].carriers) {
-      if (cell.empty() || cell == text::lower(carrier.name)) ids.push_back(id);
-      ++id;
+    const int its_site = site();
+    const Column column = field(Column::kCell).empty() ? Column::kCellId : Column::kCell;
+    for (const std::string& cell : names(column, Column::kCellId)) {
+      std::vector<CarrierId> ids;
+      CarrierId id = its_site * scenario_.settings.carriers_per_site;
+      for (const Inventory::Carrier& carrier : scenario_.inventory.sites[its_site].carriers) {
+        if (cell.empty() || cell == text::lower(carrier.name)) ids.push_back(id);
+        ++id;
+      }
+      if (!ids.empty()) return ids;
     }
-    if (ids.empty()) fail(column, "which that site does not have in the scenario's sheet");
-    return ids;
+    fail(column, "which that site does not have in the scenario's sheet");
   }
 
   const Scenario& scenario_;
