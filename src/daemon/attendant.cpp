@@ -229,6 +229,7 @@ void Attendant::look_after(bool stopped) {
   for (const NodeId node : process_.nodes)
     last_act = std::min(last_act, process_.memory.ring(node).last_act());
   health_.look(last_act);
+  health_.listen(process_.senders.heard());
   look_for_names();
   learn_dealing();
   if (process_.memory.counters(process_.nodes.front()).get(node::Counter::spool_unread) != 0 &&

@@ -12,6 +12,8 @@ using node::Counter;
 
 // In air seconds. Every node that runs acts far more often.
 constexpr double kLongestRest = 0.1;
+// In looks, unless time is stretched much.
+constexpr int kLongestSilence = 3;
 
 constexpr std::array kHindrances = {
     std::pair{Counter::link_down, "its network card has no link"},
@@ -32,12 +34,23 @@ std::string line(const Watched& node, std::string_view cause) {
 Health::Health(std::vector<Watched> nodes, double time_scale)
     : nodes_(std::move(nodes)),
       patience_(std::max(kPatience, static_cast<int>(kLongestRest * time_scale))),
+      longest_silence_(std::max(kLongestSilence, static_cast<int>(kLongestRest * time_scale))),
       received_before_(nodes_.front().counters->get(Counter::datagrams_in)),
       sent_before_(nodes_.front().counters->get(Counter::datagrams_out)) {}
 
 void Health::look(Nanos last_act) {
   const bool is_still = std::exchange(last_act_, last_act) == last_act && last_act != kLongAgo;
   still_looks_ = is_still ? still_looks_ + 1 : 0;
+}
+
+void Health::listen(std::span<const live::Senders::Heard> heard) {
+  std::vector<Nanos> sent;
+  for (const live::Senders::Heard& one : heard) {
+    if (one.sender.kind() == NodeKind::kServer) sent.push_back(one.last_sent);
+  }
+  const int looks = sent == servers_sent_ ? serverless_looks_ + 1 : 0;
+  serverless_looks_ = sent.empty() ? longest_silence_ : looks;
+  servers_sent_ = std::move(sent);
 }
 
 std::string Health::why_unhealthy() const {
@@ -52,6 +65,10 @@ std::string Health::why_unready() const {
   if (first.counters->get(Counter::datagrams_in) == received_before_ ||
       first.counters->get(Counter::datagrams_out) == sent_before_)
     causes += line(first, "it has not talked with another node yet");
+  // A site and its upper node hear each other whatever becomes of the servers.
+  if ((first.id.kind() == NodeKind::kSite || first.id.kind() == NodeKind::kUpper) &&
+      serverless_looks_ >= longest_silence_)
+    causes += line(first, "it hears no server");
   for (const Watched& node : nodes_) {
     for (const auto& [gauge, cause] : kHindrances) {
       if (node.counters->get(gauge) != 0) causes += line(node, cause);

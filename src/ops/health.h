@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
+#include "live/senders.h"
 #include "ops/watched.h"
 
 namespace ranpool::ops {
@@ -22,6 +24,8 @@ class Health {
   /// Call it once a second, with the time of the last act of the node that has been still longest. That is
   /// kLongAgo before its first.
   void look(Nanos last_act);
+  /// Likewise, with all whom the process has ever heard.
+  void listen(std::span<const live::Senders::Heard> heard);
 
   // The rest from any thread.
   void note_stop_asked() { is_stopping_ = true; }
@@ -32,10 +36,13 @@ class Health {
  private:
   std::vector<Watched> nodes_;
   int patience_;
+  int longest_silence_;
   std::int64_t received_before_;
   std::int64_t sent_before_;
   Nanos last_act_ = kLongAgo;
   std::atomic<int> still_looks_ = 0;
+  std::vector<Nanos> servers_sent_;
+  std::atomic<int> serverless_looks_ = 0;
   std::atomic<bool> is_stopping_ = false;
 };
 

@@ -42,3 +42,11 @@ class Health(FaultTest):
         pool.plug(server)
         self.expect_all_ready(pool)
         pool.judge()
+
+    def test_site_and_upper_node_are_not_ready_without_a_server(self) -> None:
+        pool = self.serving(Pool())
+        heal = pool.cut([pool.site, pool.upper], pool.servers)
+        for node in pool.site, pool.upper:
+            self.expect_unready(pool, node, "it hears no server")
+        heal()
+        self.expect_all_ready(pool)
