@@ -241,8 +241,27 @@ A model that wrote none of these changes judged those from b7fc2061 to 4ef5cdb9,
 | `RuntimeTest.DatagramsThatAServerKeepsAreNeverOverwritten` | Each kept datagram must still hold its own number. It no longer asks that the kept ones are the first ones, which failed in 14 of 40 runs on a loaded host |
 | The rest | They follow changed interfaces, and are as strict |
 
-`ServerRuntimeTest.WhatOtherCoresReadIsVerifiedAndHandedInOnce` now takes 20 ms for each datagram, and not 200 us. Under a sanitizer its sender was the slower, so other cores seldom had a queue to read. Its assertions are unchanged. No second model has checked this.
+`ServerRuntimeTest.WhatOtherCoresReadIsVerifiedAndHandedInOnce` now takes 20 ms for each datagram, and not 200 us. Under a sanitizer its sender was the slower, so other cores seldom had a queue to read. Its assertions are unchanged.
 
 `drained_sites_reboot_during_an_upgrade` failed in 7 of 48 plays on a loaded host. It imitates 0.6.0 by replacing the ledger with cursors, but it left the servers' spools, which sometimes had freed blocks of a run that only the destroyed ledger knew. The pool then rightly said that its ledger was behind, and handed those blocks over as `recovered`. The first guess was that a server still held them, but with a wait for that, 5 of 64 still failed. The test now also removes the spools, once all is freed, and passed 64 of 64. Its assertions are unchanged.
 
 The tests of ledger files now stop the traffic before they stop the site. On a loaded host, a site with 512 users stopped with blocks still behind a hole. Those wait until it runs again, as documented, so the test never reached its promise. The assertions are unchanged.
+
+## A second model's verdict on the DU's client, sizing, trains and sick servers
+
+A second model, which wrote none of these changes, judged those from 881661f1 to 4ca6c514. It read every removed or altered line of the tests, and the changes to the checker's excuses and the search's draws. It planted no bugs.
+
+| change | verdict |
+| --- | --- |
+| `size_with_racks_and_a_kill_in_a_longer_run` is marked as T215 | **Less strict.** It can no longer fail, and the test beside it accepts "No size held". The cause is an open regression, among the known issues |
+| `drained_sites_reboot_during_an_upgrade` | The assertions are the same, and the cause is sound. **It covers less:** the servers now start with no spool, so it no longer shows that freed blocks in an earlier release's spool are not handed over again. It never had such a spool in that release's format |
+| `come_to_rest` | As strict about the ledger's files. The site is now idle as it stops, which those tests never judged |
+| `WhatOtherCoresReadIsVerifiedAndHandedInOnce` | As strict: the same assertions, and still 20 reads by other cores. Readers and the node meet less often in a second, so it is a milder hunt for races |
+| `DatagramsThatAServerKeepsAreNeverOverwritten` | As strict about overwriting. That the kept ones are the first was no promise |
+| `AfterAStallDatagramsComeBeforeTheTimerAndTheDelayIsRecorded` | As strict. It waits for the kernel's stamps where it slept |
+| `Piece.HasAPlaceOnlyInItsOwnSection` | Gone with `place_in`, which only tests used. `GiveSilenceIfAnyBitThatPlacesTheSamplesIsWrong` is stricter on the code that servers run |
+| `NameTheMtuAndTheOneSiteThatNoSizeHelps`, `AHeadingIsReadAsItIsMeant` | As strict |
+| `sim-admit-crash-in-tdd-surge-both-ways`, `LossyServer.IsLeftByItsSites`, `Gmac.IsAesGcmWithNothingToEncrypt` | Stricter: two lost their marks, and one tries two more implementations |
+| The checker's excuses | As strict. An impairment that names nodes excuses less than one that does not |
+| Half of the search's impairments name one node | A new kind of fault, at the price of half as many that hit every node |
+| The rest | They follow changed interfaces, and are as strict |

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from harness import FaultTest, Node, Pool
+from harness import FaultTest, Node, Pool, open_bug
 from harness.system import TIME_SCALE
 
 # In air seconds. A stall is too short to be a silence, which has its own rule.
@@ -36,6 +36,11 @@ def decoded(server: Node) -> float:
     return server.metric("code_blocks_decoded_total")
 
 
+def tc(node: Node, *lines: str) -> None:
+    """A kernel may lack these queues and filters, and then the log says so."""
+    print(node.host.run("tc", "-batch", "-", input="\n".join([*lines, ""]), check=False).output)
+
+
 class SickServer(FaultTest):
     def test_site_leaves_a_stalling_server_and_returns(self) -> None:
         pool = self.serving(Pool(servers=4))
@@ -54,3 +59,42 @@ class SickServer(FaultTest):
             pool.expect("the log names it", lambda: f"{owner.name} is sick" in site.log())
         pool.expect("it has work again", lambda: not is_named() and decoded_of_50())
         pool.judge()
+
+    def with_wide_blocks(self) -> Pool:
+        settings = {
+            "carrier.prbs": 273,
+            "traffic.uplink_load": 0.3,
+            "traffic.downlink_load": 0.3,
+            "time_scale": 20,
+        }
+        pool = self.use(Pool(servers=4, rig=["site", "upper"], settings=settings))
+        for host in pool.network.hosts:
+            # Otherwise a virtual link passes or drops a train whole.
+            host.run("ethtool", "-K", "eth0", "tx-udp-segmentation", "off", check=False)
+        pool.start()
+        pool.until(
+            "it serves",
+            lambda: pool.site.metric("acked_total") > 200 and all(s.metrics() for s in pool.servers),
+        )
+        return pool
+
+    @open_bug("V294")
+    def test_site_with_a_congested_link_blames_no_server(self) -> None:
+        pool = self.with_wide_blocks()
+        tc(pool.site, "qdisc add dev eth0 root tbf rate 30mbit burst 10k limit 30k")
+        self.assertFalse(pool.allow(1, lambda: pool.site.metric("servers_found_sick_total")))
+
+    @open_bug("H295")
+    def test_site_leaves_a_server_that_loses_only_large_packets(self) -> None:
+        pool = self.with_wide_blocks()
+        # Three bits of the samples pick an eighth of the packets that are so long.
+        tc(
+            max(pool.servers, key=decoded),
+            "qdisc add dev eth0 root handle 1: htb",
+            "class add dev eth0 parent 1: classid 1:1 htb rate 1mbit",
+            "qdisc add dev eth0 parent 1:1 pfifo limit 0",
+            "filter add dev eth0 parent 1: protocol ip u32 match u8 5 7 at 1000 flowid 1:1",
+        )
+        before = pool.upper.metric("downlink_blank_total")
+        is_left = pool.allow(0.4, lambda: pool.site.metric("sick_server"))
+        self.assertTrue(is_left, f"{pool.upper.metric('downlink_blank_total') - before} slots were blank")
