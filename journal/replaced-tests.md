@@ -249,7 +249,7 @@ The tests of ledger files now stop the traffic before they stop the site. On a l
 
 ## A second model's verdict on the DU's client, sizing, trains and sick servers
 
-A second model, which wrote none of these changes, judged those from 881661f1 to 4ca6c514. It read every removed or altered line of the tests, and the changes to the checker's excuses and the search's draws. It planted no bugs.
+A second model, which wrote none of these changes, judged those from 881661f1 to 16a2d5a2. It read every removed or altered line of the tests, and the changes to the checker's excuses and the search's draws. It planted no bugs.
 
 | change | verdict |
 | --- | --- |
