@@ -1,5 +1,7 @@
 # Admitting against cores
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 This is the admission of release 0.1.0 (commit fe01d04). [One ledger](one-ledger.md) has replaced it; the failures here are still the ones to test for.
 
 **Problem.** A block must be refused 1.5 ms before its samples exist, and if it is admitted it must be on time even when a partner then

@@ -1,5 +1,7 @@
 # A second checker, and ten minutes of faults
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 ## The problem
 
 Every claim that the promises hold rested on one checker, and on runs of seconds. A rule that it left out, or an error that takes

@@ -1,5 +1,7 @@
 # The first working version
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 The tag `first-working` is commit d9dddef, the first with `ranpool run`. It plays the whole job live: LDPC uplink and downlink, two copies, in-order
 delivery, and the check. Later versions are measured against it.
 

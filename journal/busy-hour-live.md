@@ -1,5 +1,7 @@
 # The busy hour, live
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 ## The problem
 
 The new admission, the credits and the sample windows were built on simulated figures. The aim was four carriers a core on `busy-hour.yaml`, live. It was not met.

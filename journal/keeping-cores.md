@@ -1,5 +1,7 @@
 # Keeping threads on good cores
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 **Problem.** At 30 carriers a core, whether a live run held was mostly luck. Two things showed in `perf` and in the servers' own times, on a 32-vCPU virtual machine with a polling thread on 31 of them.
 
 - One kernel thread took 2.3 ms twice a second, always on the CPU where it had last run. When that was one of the switch's, 0.45% of slots were rig-late, against a limit of 0.2%.

@@ -1,5 +1,7 @@
 # What 0.2.0 costs live
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 ## The problem
 
 Shards, the third copy, frames without fragments and a smaller admission each changed the hot path, and each was measured alone, mostly with time stretched. The sum had not been run at true time

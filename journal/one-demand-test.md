@@ -1,5 +1,7 @@
 # One test for the cores
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 **Problem.** On the busy hour, 0.6.0 carried one carrier a core with the cores 11% used. Five tests each kept a reserve, and none knew the TDD pattern. A site without tokens got one slot of the cores in five, a shard had 1.2 slots for five slots' packets,
 and the downlink was forecast as its mean, though DDDSU hands none in during the first millisecond of an uplink burst.
 

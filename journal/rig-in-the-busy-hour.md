@@ -49,7 +49,7 @@ A later trial build logged, for each slot of each site, how long after its paced
 At eight a core it makes the sites 20 to 35% dearer. The pool refused 60% there, so **these runs still do not show that the rig can feed eight.** A site's carrier-slot costs about 33 us, of which 10 are noise and 6 compression. Eight a core would be six full cores, with most of the work in 2 ms of each 2.5.
 
 **The label is too ready.** A missed slot is rig-late if its site was 250 us late with anything between its plan and its deadline. One wide block takes longer than that to make, so a busy site has such an event in nearly every period, and every miss in these runs was called rig-late.
-On UDP at two a core, 12, 4 and 18 of the missed slots had left the site within 100 us of their time. If those are the pool's and not the switch's, they are over the 0.1% that promise 5 allows. The checker has not been changed.
+On UDP at two a core, 12, 4 and 18 of the missed slots had left the site within 100 us of their time. If those are the pool's and not the switch's, they are over the 0.1% that promise 5 allows. The checker has since been mended ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), and every rig-late share here is by the old rule.
 
 With both changes and three fresh seeds, DPDK had 1.01, 0.04 and 0.05% of slots rig-late at two a core, and 1.21, 0.91 and 0.48% at eight. The host was noisy in the first of each.
 

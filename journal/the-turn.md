@@ -1,5 +1,7 @@
 # The turn is the bottleneck
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 **Problem.** A server's protocol is a single-writer state machine. We budgeted the PHY, expecting it to set carriers per core. The simulator was the first to
 disagree: 3 servers of 4 cores collapsed at 75 sites with their cores half idle, and 4 servers of 3 cores held 86.
 

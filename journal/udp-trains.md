@@ -1,5 +1,7 @@
 # Real UDP packets in the busy hour
 
+Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+
 ## The problem
 
 With `--no-bundles`, [every run of the busy hour](busy-hour-live.md) broke promise 5, and a carrier-slot cost 1.6 to 1.8 times DPDK's. The aim was 0.65 of 0.6.0's cost at two carriers a core. **It was missed.**

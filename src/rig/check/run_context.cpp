@@ -234,15 +234,18 @@ bool RunContext::link_troubled(Nanos from, Nanos to) const {
   });
 }
 
+bool RunContext::is_rig_late(CarrierId carrier, const MissedAttempt& attempt) const {
+  return rig_explains_miss(timing_, history.notes(NodeId::site(settings.site_of_carrier(carrier))),
+                           history.notes(NodeId::the_switch()), attempt);
+}
+
 Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const {
   const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
   const Nanos from = slot_start(slot - settings.plan_lead_slots);
   const Nanos to = settings.deadline_of(slot);
-  const auto late = [&](NodeId node) { return history.notes(node).late_during(from, to); };
   const auto during = [&](const Fault& fault) { return fault.start <= to && from <= fault.end + kAftermath; };
   const auto any_fault = [&](auto&& test) { return std::ranges::any_of(facts.faults, test); };
 
-  if (late(site) || late(NodeId::the_switch())) return Cause::kRig;
   if (any_fault([&](const Fault& f) { return stops(f.action) && f.node == site && during(f); })) {
     return Cause::kSiteDown;
   }
@@ -261,7 +264,7 @@ Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) con
     return Cause::kServerDown;
   }
   if (!server) return Cause::kNoGrant;
-  return late(server) ? Cause::kServerStall : Cause::kPool;
+  return history.notes(server).late_during(from, to) ? Cause::kServerStall : Cause::kPool;
 }
 
 BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
@@ -279,9 +282,11 @@ BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
   if (struck(
           [&](NodeId node) { return node == site || uppers.contains(node) || node == NodeId::the_switch(); }))
     return BlankCause::kOutage;
+  const auto held_up = [&](NodeId upper) {
+    return rig_explains_blank(timing_, history.notes(upper), history.notes(NodeId::the_switch()), slot);
+  };
   // A site dates what comes by its arrival, so it loses only a slot that is over before it looks.
-  if (std::ranges::any_of(uppers, late) || late(NodeId::the_switch()) ||
-      history.notes(site).late_during(slot_end(slot), slot_end(slot)))
+  if (std::ranges::any_of(uppers, held_up) || history.notes(site).late_during(slot_end(slot), slot_end(slot)))
     return BlankCause::kRig;
   if (link_troubled(from, to)) return BlankCause::kLink;
   bool stalled = struck([](NodeId node) { return node.kind() == NodeKind::kServer; });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rig/check/excuses.h"
+#include "rig/check/rig_delay.h"
 #include "rig/check/run_facts.h"
 #include "rig/check/sorted_history.h"
 #include "rig/check/wanted_load.h"
@@ -60,7 +61,8 @@ class RunContext {
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   void count_lossy(Findings& findings, Slot slot, std::size_t event) const;
-  /// `server` is the one whose grant a missed attempt followed.
+  bool is_rig_late(CarrierId carrier, const MissedAttempt& attempt) const;
+  /// Of a slot that is not rig-late. `server` is the one whose grant a missed attempt followed.
   Cause cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const;
   BlankCause cause_of_blank(CarrierId carrier, Slot slot) const;
   Excuse excuse_of_miss(CarrierId carrier, Slot slot) const;
@@ -72,6 +74,7 @@ class RunContext {
 
   std::array<WantedLoad, 2> wanted_;  ///< by Direction
   Excuses excuses_;
+  protocol::Timing timing_{settings};
 };
 
 }  // namespace ranpool::rig

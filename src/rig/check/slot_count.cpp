@@ -12,9 +12,14 @@ void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
   // A refusal is only early, and free, if no sample was sent.
   const End end = attempt.end == End::kRefused && attempt.samples_sent != kNever ? End::kMissed : attempt.end;
   const phy::Pusch pusch = pusch_of(run_.settings, attempt);
+  const bool rig_late =
+      end == End::kMissed &&
+      run_.is_rig_late(carrier_, {.slot_start = slot_start(attempt.slot) - attempt.clock_offset,
+                                  .granted = static_cast<bool>(attempt.server),
+                                  .samples_sent = attempt.samples_sent});
   outcomes_.push_back({attempt.slot, attempt.seq, attempt.user, attempt.server, attempt.prbs, end,
                        attempt.transmission, attempt.first_offer, attempt.first_try, attempt.held_back,
-                       static_cast<std::uint32_t>(pusch.bytes()), pusch.code_blocks(),
+                       rig_late, static_cast<std::uint32_t>(pusch.bytes()), pusch.code_blocks(),
                        phy::cost(run_.phy, pusch)});
 }
 
@@ -67,7 +72,9 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
   }
   const auto missed = std::ranges::find(outcomes, End::kMissed, &Outcome::end);
   if (missed != outcomes.end()) {
-    const Cause cause = run_.cause_of_miss(carrier_, slot, missed->server);
+    const Cause cause = std::ranges::any_of(outcomes, &Outcome::rig_late)
+                            ? Cause::kRig
+                            : run_.cause_of_miss(carrier_, slot, missed->server);
     ++findings_.missed_slots[static_cast<std::size_t>(cause)];
     sums[Sums::kSlotsAdmitted] = 1;
     sums[Sums::kSlotsRigLate] = cause == Cause::kRig ? 1 : 0;

@@ -25,6 +25,7 @@ class SlotCount {
     bool first_offer = false;
     bool first_try = false;
     bool held_back = false;
+    bool rig_late = false;
     std::uint32_t bytes = 0;
     std::int32_t code_blocks = 0;
     Nanos cost = 0;  ///< by the table

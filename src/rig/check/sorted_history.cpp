@@ -25,11 +25,12 @@ constexpr NodeKind recorded_by([[maybe_unused]] const Event& event) {
              : NodeKind::kServer;
 }
 
+/// Spans that only touch stay apart, since the node did something between them.
 std::vector<history::Late> without_overlap(std::vector<history::Late> spans) {
   std::ranges::sort(spans, {}, &history::Late::from);
   std::vector<history::Late> merged;
   for (const history::Late& span : spans) {
-    if (merged.empty() || span.from > merged.back().to) merged.push_back(span);
+    if (merged.empty() || span.from >= merged.back().to) merged.push_back(span);
     merged.back().to = std::max(merged.back().to, span.to);
   }
   return merged;

@@ -121,9 +121,9 @@ TEST(OnTime, AStallCannotSpendTheAllowanceOfLossThatNobodyRecorded) {
 TEST(OnTime, LeavesOutOnlySlotsThatTheirOwnSiteOrTheSwitchMadeLate) {
   Story story = story_with_misses(1000, 5);
   const auto late = [&](NodeId node, Nanos end) {
-    story.node(node).record(history::Late{end - micros(300), end});
+    story.node(node).record(history::Late{end - micros(900), end});
   };
-  late(NodeId::site(0), slot_start(98));
+  late(NodeId::site(0), Story::at(100, 1000));
   late(NodeId::the_switch(), Story::at(110, 2000));
   late(NodeId::site(0), slot_start(118) - 1);
   late(NodeId::site(1), slot_start(130));
@@ -138,10 +138,10 @@ TEST(OnTime, LeavesOutOnlySlotsThatTheirOwnSiteOrTheSwitchMadeLate) {
 TEST(Downlink, EachBlankSlotHasOneCause) {
   Story story;
   const auto late = [&](NodeId node, Nanos end) {
-    story.node(node).record(history::Late{end - micros(300), end});
+    story.node(node).record(history::Late{end - micros(900), end});
   };
   for (Slot slot = 100; slot < 180; slot += 10) story.submit(0, slot);
-  late(NodeId::upper(0), slot_start(100));
+  late(NodeId::upper(0), slot_start(97) + micros(900));
   late(NodeId::the_switch(), slot_start(110));
   late(NodeId::site(0), slot_end(120) + 1);
   late(NodeId::site(0), slot_start(130));  // soon enough to air it

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "protocol/timing.h"
+#include "rig/check/sorted_history.h"
+
+/// Whether the rig can have spoiled a slot. A busy node is late with something most of the time, so lateness
+/// counts only if it held up a step of that very slot, and for longer than the pool has to spare there.
+namespace ranpool::rig {
+
+/// In true air time.
+struct MissedAttempt {
+  Nanos slot_start = 0;
+  bool granted = false;
+  Nanos samples_sent = kNever;
+};
+
+bool rig_explains_miss(const protocol::Timing& timing, const NodeNotes& site, const NodeNotes& the_switch,
+                       const MissedAttempt& attempt);
+bool rig_explains_blank(const protocol::Timing& timing, const NodeNotes& upper, const NodeNotes& the_switch,
+                        Slot slot);
+
+}  // namespace ranpool::rig
