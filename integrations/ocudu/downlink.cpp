@@ -1,5 +1,6 @@
 #include "downlink.h"
 
+#include <algorithm>
 #include <array>
 
 #include <ocudu/ocuduvec/conversion.h>
@@ -42,7 +43,8 @@ void Downlink::send(ocudu::resource_grid_writer& grid, ocudu::pdsch_processor_no
   pdu.handle = next_handle_++;
   open_.emplace(
       pdu.handle,
-      Transmission{grid, notifier, pdsch.precoding_and_beamforming.get_prg(0).beams, first_prb, {}});
+      Transmission{
+          pdu.slot, grid, notifier, pdsch.precoding_and_beamforming.get_prg(0).beams, first_prb, {}});
   lock.unlock();
   client_.pdsch(pdu, block.data());
 }
@@ -59,6 +61,12 @@ void Downlink::answer(du::PdschResult result) {
   lock.unlock();
   transmission.result = std::move(result);
   if (!mappers_.defer([this, &transmission] { finish(transmission); })) finish(transmission);
+}
+
+void Downlink::wait_for(du::Slot slot) {
+  const auto is_due = [slot](const auto& entry) { return entry.second.slot <= slot; };
+  std::unique_lock lock(mutex_);
+  finished_.wait(lock, [&] { return std::none_of(open_.begin(), open_.end(), is_due); });
 }
 
 void Downlink::stop() {
@@ -98,7 +106,7 @@ void Downlink::finish(const Transmission& transmission) {
   const std::uint64_t handle = transmission.result.pdu.handle;
   const std::lock_guard lock(mutex_);
   open_.erase(handle);
-  if (open_.empty()) finished_.notify_all();
+  finished_.notify_all();
 }
 
 }  // namespace ranpool::connector

@@ -24,6 +24,8 @@ class Downlink {
   void send(ocudu::resource_grid_writer& grid, ocudu::pdsch_processor_notifier& notifier,
             ocudu::span<const std::uint8_t> block, const Pdsch& pdsch);
   void answer(du::PdschResult result);
+  /// Waits until OCUDU has the grids of this slot and all earlier ones back, which is by the slot's start.
+  void wait_for(du::Slot slot);
   /// Waits until OCUDU has all its grids back. What it sends later stays blank.
   void stop();
 
@@ -31,6 +33,7 @@ class Downlink {
 
  private:
   struct Transmission {
+    du::Slot slot;
     ocudu::resource_grid_writer& grid;
     ocudu::pdsch_processor_notifier& notifier;
     ocudu::precoding_beam_list grid_ports;

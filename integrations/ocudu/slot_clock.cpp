@@ -13,7 +13,7 @@ du::Slot SlotClock::next_like(ocudu::slot_point slot) const {
   return next + ((slot.slot_index() - next) % frame + frame) % frame;
 }
 
-void SlotClock::announce(ocudu::slot_point slot) {
+std::optional<du::Slot> SlotClock::announce(ocudu::slot_point slot) {
   du::Slot chosen = next_like(slot);
   if (last_.valid()) {
     const du::Slot in_step = pool_slot(last_) + (slot - last_);
@@ -23,7 +23,10 @@ void SlotClock::announce(ocudu::slot_point slot) {
   }
   last_ = slot;
   recent_[slot.system_slot() % recent_.size()] = chosen;
-  if (hold_slots_) client_.sleep_until(cell_.start_of(chosen - *hold_slots_));
+  if (!hold_slots_) return std::nullopt;
+  const du::Slot on_air = chosen - *hold_slots_;
+  client_.sleep_until(cell_.start_of(on_air));
+  return on_air;
 }
 
 }  // namespace ranpool::connector

@@ -16,8 +16,9 @@ class SlotClock {
   /// With `hold_slots`, the radio has no clock of its own, and is made to keep the pool's.
   SlotClock(const du::Client& client, int cell, std::optional<int> hold_slots);
 
-  /// Called on the radio's thread, before the MAC hears of the slot. A held radio sleeps here.
-  void announce(ocudu::slot_point slot);
+  /// Called on the radio's thread, before the MAC hears of the slot. A held radio sleeps here, and is told
+  /// which of the pool's slots it sends next.
+  std::optional<du::Slot> announce(ocudu::slot_point slot);
   /// For a slot that was announced in the last 128 ms. Any thread may ask.
   du::Slot pool_slot(ocudu::slot_point slot) const { return recent_[slot.system_slot() % recent_.size()]; }
   /// How often a held radio has fallen so far behind that it went on in a later frame of the pool.
