@@ -84,10 +84,12 @@ class Cell final : public ocudu::upper_phy,
 
  private:
   void on_tti_boundary(const ocudu::upper_phy_timing_context& context) override {
+    // A grid that is late takes its slot's SSB and PDCCHs with it. A held radio can wait for the next slot's,
+    // and any other must go without the PDSCH.
     if (const auto on_air = channels_->clock.announce(context.slot.without_hyper_sfn())) {
-      // A grid that is late takes its slot's SSB and PDCCHs with it, and a held radio can wait for it. It
-      // needs the grid a slot ahead, to modulate it.
       channels_->downlink.wait_for(*on_air + 1);
+    } else {
+      channels_->downlink.give_up_overdue();
     }
     mac_->on_tti_boundary(context);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
+#include <vector>
 
 #include <ocudu/ocuduvec/conversion.h>
 #include <ocudu/phy/support/resource_grid_writer.h>
@@ -41,26 +43,46 @@ void Downlink::send(ocudu::resource_grid_writer& grid, ocudu::pdsch_processor_no
     return;
   }
   pdu.handle = next_handle_++;
-  open_.emplace(
-      pdu.handle,
-      Transmission{
-          pdu.slot, grid, notifier, pdsch.precoding_and_beamforming.get_prg(0).beams, first_prb, {}});
+  open_.emplace(pdu.handle, Transmission{pdu.handle,
+                                         pdu.slot,
+                                         grid,
+                                         notifier,
+                                         pdsch.precoding_and_beamforming.get_prg(0).beams,
+                                         first_prb,
+                                         {}});
   lock.unlock();
   client_.pdsch(pdu, block.data());
 }
 
 void Downlink::answer(du::PdschResult result) {
   const du::PdschPdu& pdu = result.pdu;
+  Transmission* transmission = decide(pdu.handle);
+  if (transmission == nullptr && result.status == du::Status::kOk) {
+    result.status = du::Status::kMissed;
+    result.reason = "its bits came after the gNB had given them up";
+  }
   tally_.count(pdu, result.status, result.reason);
   tally_.log().info("ranpool: PDSCH pool_slot={} rnti={:#x} prbs={} layers={} tbs={} status={}", pdu.slot,
                     pdu.rnti, pdu.rb_bitmap.count(), pdu.nr_of_layers, pdu.tb_size,
                     du::name_of(result.status));
 
-  std::unique_lock lock(mutex_);
-  Transmission& transmission = open_.at(pdu.handle);
-  lock.unlock();
-  transmission.result = std::move(result);
-  if (!mappers_.defer([this, &transmission] { finish(transmission); })) finish(transmission);
+  if (transmission == nullptr) return;
+  transmission->result = std::move(result);
+  if (!mappers_.defer([this, transmission] { finish(*transmission); })) finish(*transmission);
+}
+
+void Downlink::give_up_overdue() {
+  const du::Cell& cell = client_.cells()[cell_];
+  const du::Slot last = cell.slot_at(client_.now() + cell.pdsch_advance - cell.slot_time / 2);
+  std::vector<const Transmission*> overdue;
+  {
+    const std::lock_guard lock(mutex_);
+    for (auto& [handle, transmission] : open_) {
+      if (transmission.slot <= last && !std::exchange(transmission.is_decided, true))
+        overdue.push_back(&transmission);
+    }
+  }
+  for (const Transmission* transmission : overdue) finish(*transmission);
 }
 
 void Downlink::wait_for(du::Slot slot) {
@@ -73,6 +95,12 @@ void Downlink::stop() {
   std::unique_lock lock(mutex_);
   is_stopped_ = true;
   finished_.wait(lock, [this] { return open_.empty(); });
+}
+
+Downlink::Transmission* Downlink::decide(std::uint64_t handle) {
+  const std::lock_guard lock(mutex_);
+  const auto found = open_.find(handle);
+  return found == open_.end() || std::exchange(found->second.is_decided, true) ? nullptr : &found->second;
 }
 
 void Downlink::map(const Transmission& transmission) const {
@@ -103,7 +131,7 @@ void Downlink::map(const Transmission& transmission) const {
 void Downlink::finish(const Transmission& transmission) {
   if (transmission.result.status == du::Status::kOk) map(transmission);
   transmission.notifier.on_finish_processing();
-  const std::uint64_t handle = transmission.result.pdu.handle;
+  const std::uint64_t handle = transmission.handle;
   const std::lock_guard lock(mutex_);
   open_.erase(handle);
   finished_.notify_all();

@@ -26,6 +26,8 @@ class Downlink {
   void answer(du::PdschResult result);
   /// Waits until OCUDU has the grids of this slot and all earlier ones back, which is by the slot's start.
   void wait_for(du::Slot slot);
+  /// Leaves blank each PDSCH whose bits are half a slot overdue.
+  void give_up_overdue();
   /// Waits until OCUDU has all its grids back. What it sends later stays blank.
   void stop();
 
@@ -33,14 +35,18 @@ class Downlink {
 
  private:
   struct Transmission {
+    std::uint64_t handle;
     du::Slot slot;
     ocudu::resource_grid_writer& grid;
     ocudu::pdsch_processor_notifier& notifier;
     ocudu::precoding_beam_list grid_ports;
     int first_prb;
     du::PdschResult result;
+    bool is_decided = false;  ///< by its answer, or by giving it up. Whoever sets this finishes it
   };
 
+  /// Null if it has been given up.
+  Transmission* decide(std::uint64_t handle);
   void map(const Transmission& transmission) const;
   void finish(const Transmission& transmission);
 
