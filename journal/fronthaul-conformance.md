@@ -100,6 +100,7 @@ Each holds any number of entries, and is safe to receive twice, late or out of o
 | 80 to 199 | | heartbeats, copies, admission, delivery and recovery |
 | 190 | ExamPing | a server sends it back at once, so that a site can compare servers. It is in `exam_messages.h` |
 | 191 | PartnerProbe | a probe from a site whose pair is split, which also asks whether the server reaches the owner |
+| 192 | SizedPing | an ExamPing with filling, which comes back too |
 | 200, 201 | AskAired, Aired | which downlink slots an upper node has handed in, and which the site has aired |
 
 ### A PUSCH

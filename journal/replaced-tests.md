@@ -265,3 +265,8 @@ A second model, which wrote none of these changes, judged those from 881661f1 to
 | The checker's excuses | As strict. An impairment that names nodes excuses less than one that does not |
 | Half of the search's impairments name one node | A new kind of fault, at the price of half as many that hit every node |
 | The rest | They follow changed interfaces, and are as strict |
+
+## The tests of V294 and H295
+
+Both lost their marks. `site_leaves_a_server_that_loses_only_large_packets` now requires the right server's name, and waits with the harness's usual patience where it allowed 0.4 s of air time.
+Both are skipped, which fails in CI, if the kernel refuses their queues. No second model has checked these changes.

@@ -46,6 +46,36 @@ That moved nobody, but the pings still harmed pools that had no sick server. The
 - Stalls of 0.7 ms in every 1 ms keep step with the echoes. The server answers two plans each time that it wakes, so no echo is missing, and its standby hides the rest. A standby that sends the downlink for 10 ms now starts an exam too ([H301](bugs/H301-stalls-in-step-with-the-echoes.md)).
 - Under 5% loss on every link nobody moves, and as many slots are on time as before, but the exams add 45% to the datagrams.
 
+## Pings that measure the path
+
+The figures of this section are live, in time stretched 20 times, on a host with three to four runnable threads a core.
+
+The pair's pings shared trains with its samples, and their answers shared datagrams with its downlink. So a site's own full queue convicted the pair ([V294](bugs/V294-congested-site-blames-servers.md)), up to 9 times in a run.
+The first guess was the order of a round, and changing that alone gained nothing live. It does matter under a policer that cuts rounds short, as a unit test shows.
+Now pings and answers travel alone, in a rotating order. Under a shaper and a policer, with and without segmentation offload, none of 500 exams in four runs convicted a server. The three changes were not measured one by one.
+
+Small pings do not see a server that loses only large packets ([H295](bugs/H295-large-packets-lost-unseen.md)). Filling every ping was not built: by arithmetic it takes 0.9 Gbit/s each way for each site, and four times that while a server is pressed.
+So there is a second, slow exam. It starts after three exams in a row in which at least half of the servers had no lapse, if the trouble goes on and the site was not just refused for cores, a port or a link. It runs beside the quick exams, which still leave a lossy server within 50 ms.
+One server after another gets a full ping and a small one, each server every 2 to 3 ms. It has a lapse if only the small one returns, and fails by the same rule. The exam lasts 56 to 400 rounds unless a server fails sooner, takes about 115 Mbit/s each way by arithmetic, and is followed by 0.5 s without one.
+A server that failed it is retried by it. The filling was zeros at first, and a fault that picks packets by their content then went unseen in 10 of 10 plays. It is random now.
+
+In two runs, a server lost a tenth of its packets of over 1,000 bytes, both ways. It was named within 0.4 s, after 39 and 25 misses. In the next 1.75 s it passed no retrial, and no attempt was missed.
+That is slower than the 50 ms for other sickness. A retrial passes with one lapse in 56 rounds, so by arithmetic a server that loses a tenth one way passes 2% of them, and one that loses a hundredth is hardly ever found.
+
+### Pings on a thin link
+
+The first version broke `sim-upper-syncs-after-many-users-left`, whose four sites fill a link of 0.3 Gbit/s and hold about 70 exams. These figures are simulated, with about 4,400 admitted slots a seed.
+
+| step | missed slots, seeds 1 to 8 | seeds that break promise 5 |
+| --- | --- | --- |
+| before | 1 | 0 |
+| pings and answers alone | 16 | 1 |
+| with full pings | 6,951 | 5 |
+| none after a refusal for a link, and at most 2% of the link | 16 | 1 |
+| small pings take at most 2% too | 9 | 0 |
+
+On seeds 9 to 16, the first row missed one slot and the last none. The limit is for each site, so many sites together can take more. It slows the ordinary small pings only below 1 Gbit/s, and pressed ones below 4.
+
 ## A split
 
 A server's echo says whether it is cut off from the other server of the plan or probe. Probes name the owner only once the pair is split, since two servers that were asked about each other exchange beacons for good.

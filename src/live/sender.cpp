@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "live/trains.h"
+#include "node/pings.h"
 
 namespace ranpool::live {
 namespace {
@@ -58,6 +59,8 @@ void Sender::add(const sockaddr_in& address, Bytes datagram) {
 
 Sender::Packet& Sender::couple(const sockaddr_in& address, Bytes datagram) {
   const std::uint8_t shard = datagram[node::kShardOffset];
+  // A full queue drops a train whole.
+  if (node::is_ping(datagram)) return start(Packet::Kind::kPing, address, shard);
   NodeId from;
   WireReader(datagram.subspan(kSenderOffset)).get(from);
   const auto waiting = std::span(packets_).first(count_);
@@ -66,8 +69,9 @@ Sender::Packet& Sender::couple(const sockaddr_in& address, Bytes datagram) {
            (packet.shard == shard || packet.kind == Packet::Kind::kBundle);
   });
   const std::size_t full = routes_->packet_bytes();
-  if (sends_trains_ && last != waiting.rend() && last->kind != Packet::Kind::kBundle && last->from == from &&
-      last->bytes % full == 0 && last->bytes + full <= std::min(kMaxPacketBytes, kMaxSegments * full) &&
+  if (sends_trains_ && last != waiting.rend() && last->kind != Packet::Kind::kBundle &&
+      last->kind != Packet::Kind::kPing && last->from == from && last->bytes % full == 0 &&
+      last->bytes + full <= std::min(kMaxPacketBytes, kMaxSegments * full) &&
       last->count + kMostPartsPerSegment <= kMaxBundled) {
     last->kind = Packet::Kind::kTrain;
     return *last;

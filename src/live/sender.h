@@ -37,7 +37,7 @@ class Sender {
   static constexpr std::size_t kMaxSegments = kMaxBundled / 2;
 
   struct Packet {
-    enum class Kind : std::uint8_t { kPlain, kBundle, kTrain };
+    enum class Kind : std::uint8_t { kPlain, kBundle, kTrain, kPing };
 
     void append(Bytes part) {
       parts[++count] = {const_cast<std::uint8_t*>(part.data()), part.size()};

@@ -80,6 +80,8 @@ class RadioUnit final : public node::Node {
           return slot && for_each_entry<Refusal>(payload, [&](const auto& refusal) {
                    if (refusal.cause == Refusal::Cause::kCores || refusal.cause == Refusal::Cause::kPort)
                      examiner_.on_overload();
+                   if (refusal.cause == Refusal::Cause::kLink || refusal.cause == Refusal::Cause::kSiteLink)
+                     examiner_.on_full_link();
                    return uplink_.on_refusal(datagram, *slot, refusal);
                  });
         case Pace::kType:
@@ -99,6 +101,11 @@ class RadioUnit final : public node::Node {
         case ExamPing::kType:
           return for_each_entry<ExamPing>(payload,
                                           [&](const auto& ping) { examiner_.on_answer(datagram, ping); });
+        case SizedPing::kType:
+          return for_each_entry<SizedPing>(payload, [&](const auto& ping, Bytes /*filling*/) {
+            examiner_.on_answer(datagram, ping);
+            return true;
+          });
         default:
           return custody_.from_server(datagram.envelope.from, type, payload);
       }

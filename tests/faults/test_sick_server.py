@@ -3,10 +3,11 @@
 import signal
 import threading
 import time
+import unittest
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from harness import FaultTest, Node, Pool, open_bug
+from harness import FaultTest, Node, Pool
 from harness.system import TIME_SCALE
 
 # In air seconds. A stall is too short to be a silence, which has its own rule.
@@ -37,8 +38,8 @@ def decoded(server: Node) -> float:
 
 
 def tc(node: Node, *lines: str) -> None:
-    """A kernel may lack these queues and filters, and then the log says so."""
-    print(node.host.run("tc", "-batch", "-", input="\n".join([*lines, ""]), check=False).output)
+    if complaint := node.host.run("tc", "-batch", "-", input="\n".join([*lines, ""]), check=False).output:
+        raise unittest.SkipTest(f"this needs the kernel's tbf, htb and u32: {complaint}")
 
 
 class SickServer(FaultTest):
@@ -78,23 +79,22 @@ class SickServer(FaultTest):
         )
         return pool
 
-    @open_bug("V294")
     def test_site_with_a_congested_link_blames_no_server(self) -> None:
+        """V294"""
         pool = self.with_wide_blocks()
         tc(pool.site, "qdisc add dev eth0 root tbf rate 30mbit burst 10k limit 30k")
         self.assertFalse(pool.allow(1, lambda: pool.site.metric("servers_found_sick_total")))
 
-    @open_bug("H295")
     def test_site_leaves_a_server_that_loses_only_large_packets(self) -> None:
+        """H295"""
         pool = self.with_wide_blocks()
+        owner = max(pool.servers, key=decoded)
         # Three bits of the samples pick an eighth of the packets that are so long.
         tc(
-            max(pool.servers, key=decoded),
+            owner,
             "qdisc add dev eth0 root handle 1: htb",
             "class add dev eth0 parent 1: classid 1:1 htb rate 1mbit",
             "qdisc add dev eth0 parent 1:1 pfifo limit 0",
             "filter add dev eth0 parent 1: protocol ip u32 match u8 5 7 at 1000 flowid 1:1",
         )
-        before = pool.upper.metric("downlink_blank_total")
-        is_left = pool.allow(0.4, lambda: pool.site.metric("sick_server"))
-        self.assertTrue(is_left, f"{pool.upper.metric('downlink_blank_total') - before} slots were blank")
+        pool.expect("the log names it", lambda: f"{owner.name} is sick" in pool.site.log())

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "live/lateness.h"
 #include "live/sender.h"
+#include "node/pings.h"
 #include "support/loopback.h"
 #include "support/temp_dir.h"
 
@@ -116,6 +117,7 @@ class Trains : public testing::Test {
     std::deque<Buffer> sent;
     for (const auto& [from, size] : senders_and_sizes) {
       sent.push_back(test::numbered({from, kServer1, {}}, sent.size(), size));
+      if (sent.size() == ping) sent.back()[node::kEnvelopeBytes + 1] = node::kSizedPingType;
       sender.add(routes.direct(kServer1), sent.back());
     }
     sender.flush();
@@ -124,6 +126,7 @@ class Trains : public testing::Test {
   }
 
   test::Listener listener;
+  std::size_t ping = 0;  ///< which datagram is one, counted from 1
   const std::vector<std::pair<NodeId, std::size_t>> nearly_full = {
       {kSite, kFull - 1}, {kSite, kFull}, {kSite, kFull - kMostPadding}, {kSite, 100}};
 };
@@ -153,6 +156,14 @@ TEST_F(Trains, EndAtAShortPacketAndAtAnotherSender) {
         {NodeId::site(1), kFull},
         {kSite, kFull}});
   EXPECT_EQ(listener.packets, 4);
+}
+
+// V294
+TEST_F(Trains, NeitherEndNorStartWithAPing) {
+  listener.socket.accept_trains();
+  ping = 3;
+  send(std::vector(5, std::pair(kSite, kFull)));
+  EXPECT_EQ(listener.packets, 3);
 }
 
 TEST_F(Trains, AreNoLongerThanTheKernelTakes) {

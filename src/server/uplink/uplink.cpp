@@ -8,6 +8,17 @@
 
 namespace ranpool::server {
 namespace {
+
+// For the answer to a ping. See node::is_ping.
+template <typename Write>
+void send_alone(protocol::Outbox& outbox, Write write) {
+  outbox.flush();
+  write(outbox);
+  outbox.flush();
+}
+
+}  // namespace
+namespace {
 // Four blocks in five cost less than this, and together a quarter of the time.
 constexpr Nanos kCheapBlock = micros(10);
 // A little over the longest time between a shard's polls.
@@ -95,8 +106,17 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
           return true;
         });
       case protocol::ExamPing::kType:
-        return for_each_entry<protocol::ExamPing>(
-            payload, [&](const auto& ping) { parts_.sites.to(*site).add(ping); });
+        return for_each_entry<protocol::ExamPing>(payload, [&](const auto& ping) {
+          send_alone(parts_.sites.to(*site), [&](protocol::Outbox& outbox) { outbox.add(ping); });
+        });
+      case protocol::SizedPing::kType:
+        return for_each_entry<protocol::SizedPing>(payload, [&](const auto& ping, Bytes filling) {
+          send_alone(parts_.sites.to(*site), [&](protocol::Outbox& outbox) {
+            if (outbox.fits(wire_size<protocol::SizedPing>() + filling.size()))
+              outbox.add_with(ping, filling);
+          });
+          return true;
+        });
       default:
         return false;
     }
