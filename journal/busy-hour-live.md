@@ -81,3 +81,26 @@ All have 12 pool cores. The operator's six sites are made up, each with one TDD 
 | peak cells | a3ce871e | no, no, no | no, yes, yes | 5.2, 18.0, 18.8 | 1065, 1465, 1488 | 86, 75, 73 | 31, 6.9, 5.8 | 98.39, 99.14, 99.73 | 10, 12, 11 |
 | peak cells | 92bd742a | no, no, no | no, no, yes | 2.1, 10.7, 23.8 | 918, 1334, 1499 | 86, 72, 64 | 42, 16, 3.8 | 98.41, 98.93, 99.43 | 12, 12, 11 |
 | demo | 92bd742a | no, no, yes | yes, yes, yes | 8.4, 9.0, 8.6 | 54, 65, 57 | 6.2, 1.3, 0.03 | 2.16, 0.62, 0.23 | 99.29, 99.95, 99.99 | 32, 25, 18 |
+
+### 40d9de91 against 0.6.0
+
+This has the faster PHY, trains on UDP, the traced admission and the stricter rule of V302. 0.6.0 was judged by its own, kinder rule. The host withheld 35, 3 and 11 CPU seconds from the three rounds of 0.6.0, and 374, 3 and 9 from those of the new version. So the first round of the new version says little.
+
+| transport, carriers a core | version | carried | promise 5 | Mbit/s up, in all | refused, % | blank, % | on time, % | us a carrier-slot | delivery p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| DPDK, 1 | 0.6.0 | no, no, no | no, yes, yes | 214, 217, 211 | 44, 25, 19 | 17.2, 11.6, 6.9 | 98.79, 99.40, 99.87 | 111, 99, 91 | 100, 45, 34 |
+| DPDK, 1 | new | no, yes, no | no, yes, no | 214, 217, 211 | 36, 0.6, 7.5 | 21.4, 0, 1.65 | 81.26, 100, 98.13 | 138, 81, 119 | 479, 23, 25 |
+| DPDK, 2 | 0.6.0 | no, no, no | no, yes, yes | 260, 366, 326 | 76, 68, 73 | 15.2, 10.8, 5.7 | 89.81, 99.80, 99.38 | 85, 84, 87 | 1357, 588, 838 |
+| DPDK, 2 | new | no, yes, no | no, yes, yes | 80, 417, 412 | 29, 12, 33 | 64.8, 0.07, 0.88 | 21.37, 99.83, 99.16 | 93, 86, 98 | 2650, 25, 247 |
+| DPDK, 3 | 0.6.0 | no, no, no | no, yes, no | 276, 336, 295 | 87, 84, 86 | 9.7, 8.1, 8.8 | 98.61, 99.61, 98.47 | 87, 67, 71 | 1715, 1354, 1612 |
+| DPDK, 3 | new | no, no, no | no, yes, yes | 133, 571, 627 | 37, 41, 42 | 55.2, 0.13, 0.06 | 30.92, 99.90, 99.95 | 87, 79, 80 | 2164, 110, 148 |
+| DPDK, 4 | 0.6.0 | no, no, no | no, yes, no | 327, 284, 268 | 89, 90, 90 | 8.4, 7.7, 8.6 | 98.90, 99.68, 97.29 | 56, 58, 59 | 1827, 1930, 1964 |
+| DPDK, 4 | new | no, no, no | no, yes, yes | 29, 563, 594 | 19, 51, 50 | 84.7, 0.67, 0.15 | 5.44, 99.46, 99.67 | 33, 67, 66 | 3315, 663, 584 |
+| DPDK again, 1 | 0.6.0 | no, no, no | yes, yes, no | 214, 217, 206 | 39, 21, 52 | 16.0, 9.4, 18.1 | 99.47, 99.88, 97.76 | 109, 93, 115 | 122, 39, 181 |
+| DPDK again, 1 | new | no, yes, yes | no, yes, yes | 215, 217, 211 | 16, 0.9, 0.6 | 8.6, 0.02, 0 | 95.89, 100, 99.99 | 120, 90, 88 | 48, 23, 21 |
+| DPDK again, 2 | 0.6.0 | no, no, no | no, yes, no | 270, 348, 274 | 73, 73, 79 | 17.9, 8.9, 7.6 | 90.63, 99.79, 97.12 | 81, 86, 92 | 1019, 820, 1201 |
+| DPDK again, 2 | new | no, no, yes | no, yes, yes | 347, 418, 418 | 45, 14, 6.6 | 13.7, 0.21, 0.01 | 86.59, 99.25, 99.99 | 102, 84, 81 | 444, 33, 27 |
+
+The rows "DPDK again" were meant for UDP. They had `--no-bundles`, but the scenario's own transport is DPDK. They repeat the seeds of the first rows, and so show how much the host decides.
+
+A second machine withheld 190 to 550 CPU seconds from every round. Neither version carried anything there, and neither delivered 100 Mbit/s. The new version kept promises 1 to 4 in all 21 runs. 0.6.0 reported promise 2 broken in 8 of its 21, which was not traced, and ended one with status 3.

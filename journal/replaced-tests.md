@@ -270,3 +270,11 @@ A second model, which wrote none of these changes, judged those from 881661f1 to
 
 Both lost their marks. `site_leaves_a_server_that_loses_only_large_packets` now requires the right server's name, and waits with the harness's usual patience where it allowed 0.4 s of air time.
 Both are skipped, which fails in CI, if the kernel refuses their queues. No second model has checked these changes.
+
+A second model checked these later changes.
+
+| test | verdict |
+| --- | --- |
+| `site_with_a_congested_link_blames_no_server` | Stricter, since its mark is gone |
+| `site_leaves_a_server_that_loses_only_large_packets` | Its mark is gone, and it asks for the right server. It is weaker on time: it waits up to 6 air seconds, where it allowed 0.4 |
+| `OnTime.LeavesOutOnlySlotsThatTheirOwnSiteOrTheSwitchMadeLate`, `Downlink.EachBlankSlotHasOneCause` | As strict. Their made-up delays follow the narrower rule of V302 |
