@@ -104,3 +104,22 @@ This has the faster PHY, trains on UDP, the traced admission and the stricter ru
 The rows "DPDK again" were meant for UDP. They had `--no-bundles`, but the scenario's own transport is DPDK. They repeat the seeds of the first rows, and so show how much the host decides.
 
 A second machine withheld 190 to 550 CPU seconds from every round. Neither version carried anything there, and neither delivered 100 Mbit/s. The new version kept promises 1 to 4 in all 21 runs. 0.6.0 reported promise 2 broken in 8 of its 21, which was not traced, and ended one with status 3.
+
+### fbe913ef against 0.6.0
+
+A third machine, with real UDP packets this time. It withheld 8, 48 and 14 CPU seconds from the rounds of 0.6.0, and 65, 101 and 5 from those of the new version. Over the first and third machines, the new version's rounds lost more. Whether that is chance is not known.
+
+| transport, carriers a core | version | carried | promise 5 | Mbit/s up, in all | refused, % | blank, % | on time, % | us a carrier-slot | delivery p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| DPDK, 1 | 0.6.0 | no, no, no | yes, no, yes | 198, 213, 199 | 13, 51, 23 | 4.8, 18.5, 7.9 | 99.75, 86.28, 99.65 | 85, 109, 97 | 31, 538, 40 |
+| DPDK, 1 | new | no, no, yes | no, no, yes | 198, 240, 200 | 15, 21, 1.1 | 6.0, 12.8, 0.02 | 93.02, 87.46, 99.97 | 98, 114, 81 | 72, 170, 21 |
+| DPDK, 2 | 0.6.0 | no, no, no | no, no, yes | 315, 245, 348 | 66, 75, 67 | 15.8, 20.5, 9.9 | 97.28, 81.38, 99.62 | 82, 84, 103 | 422, 1571, 683 |
+| DPDK, 2 | new | no, no, yes | no, no, yes | 348, 400, 400 | 41, 39, 10 | 21.3, 12.1, 0.13 | 80.54, 95.71, 99.75 | 97, 100, 81 | 281, 283, 26 |
+| DPDK, 3 | 0.6.0 | no, no, no | yes, no, yes | 430, 327, 335 | 79, 84, 84 | 9.3, 12.4, 7.8 | 99.84, 97.10, 99.86 | 65, 70, 66 | 1191, 1750, 1502 |
+| DPDK, 3 | new | no, no, no | no, yes, yes | 489, 531, 596 | 48, 41, 26 | 13.9, 0.96, 0.29 | 88.82, 99.01, 99.69 | 77, 78, 74 | 799, 286, 46 |
+| DPDK, 4 | 0.6.0 | no, no, no | no, no, yes | 307, 295, 334 | 89, 90, 89 | 8.6, 9.8, 8.6 | 98.83, 98.75, 99.15 | 57, 58, 56 | 1937, 1910, 1848 |
+| DPDK, 4 | new | no, no, no | no, no, yes | 386, 287, 636 | 51, 43, 48 | 20.2, 24.5, 0.15 | 78.52, 57.79, 99.86 | 63, 57, 66 | 1534, 1896, 720 |
+| UDP, 1 | 0.6.0 | no, no, no | no, no, no | 140, 132, 193 | 77, 78, 49 | 23.3, 21.6, 19.6 | 95.52, 94.30, 93.95 | 157, 162, 147 | 1187, 1538, 198 |
+| UDP, 1 | new | no, no, yes | no, yes, yes | 195, 239, 200 | 30, 22, 1.6 | 19.1, 0.47, 0.01 | 82.85, 99.73, 100 | 147, 165, 126 | 220, 53, 22 |
+| UDP, 2 | 0.6.0 | no, no, no | yes, no, yes | 296, 162, 236 | 75, 83, 82 | 18.3, 23.0, 13.1 | 99.06, 87.24, 99.55 | 111, 130, 117 | 745, 1816, 1511 |
+| UDP, 2 | new | no, no, no | no, no, no | 288, 300, 355 | 45, 47, 38 | 18.2, 15.2, 2.0 | 84.08, 86.04, 96.75 | 119, 126, 115 | 1015, 1610, 201 |
