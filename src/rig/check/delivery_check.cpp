@@ -147,6 +147,12 @@ void DeliveryCheck::on(const history::Noted& found, NodeId node) {
     for (; fates_.size() > call.fates; fates_.pop_back())
       call.user->blocks[fates_.back().first].fate = fates_.back().second;
   }
+  // A generation that was never synced reached no site, so it may be given again. A life that finds a real
+  // orphan says so anew.
+  const auto is_later = [&](const Block& block) { return block.offered > found.t; };
+  ledger_.for_each_user([&](BlockId, User& user) {
+    if (!user.is_over() && std::ranges::all_of(user.blocks, is_later)) user.orphaned = kNever;
+  });
 }
 
 bool DeliveryCheck::was_there_unrecorded(const User& user, Nanos time) const {

@@ -29,6 +29,9 @@ MistypedLives::MistypedLives(const protocol::Settings& settings, const history::
     } else if constexpr (std::is_same_v<Event, history::Noted>) {
       told.ledgers.insert(event.ledger);
       if (event.is_found) told.found.insert(event.ledger);
+    } else if constexpr (std::is_same_v<Event, history::Ending>) {
+      // A removed site's users are ended without a word from it.
+      if (event.ledger != 0) told.ledgers.insert(event.ledger);
     } else if constexpr (kIsOneOf<Event, history::Deliver, history::Recovered, history::Gap,
                                   history::Report>) {
       told.was_heard = true;
