@@ -18,6 +18,8 @@
 
 A site that sleeps in one piece from the standby's turn until the grant or verdict is due also counts, since it may not have read that.
 
+The second checker has the same rule, in `tests/audit/rig_delay.py`.
+
 **Test.** `check.RigDelay.*`, on made-up histories. Two older tests there had the rig late for 300 us, and now for 900 us at the slot's own step.
 
 Seventeen live runs in time stretched 100 times were also checked both ways, on an overloaded host. None changed its exit status, but 14 had too many stalls to pass either way. Stalls are given in air time.
@@ -28,8 +30,7 @@ Seventeen live runs in time stretched 100 times were also checked both ways, on 
 | the same for up to 4 ms, with packets lost too | 632 | 522, and the rest are `link` |
 | each node for its own time of 0.1 to 2 ms | 85 | 79, and the rest are `server_stall` or `no_grant` |
 
-**Left.** No run at true time has been judged by the new rule, so earlier live results for promise 5 may be too kind. The rule also still errs towards the rig in three ways.
+**Left.** No run at true time has been judged by the new rule, so earlier live results for promise 5 may be too kind. The rule also still errs towards the rig in two ways.
 
 - The switch does not record whose packets it held up, so its delay counts for every site.
 - A history lacks the window that a server gave the samples. They are taken to be due a slot after their slot's end, even if that window was longer.
-- The second checker, in `tests/audit`, keeps the old rule.

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 Line = dict[str, Any]
 Life = tuple[str, int]
 SLOT_US = 500
+FIBRE_US_PER_KM = 5
 CRASHES = ("kill", "reboot")
 # Above the largest clock offset that is drawn, and the time that a signal takes.
 FAULT_MARGIN_US = 10_000
@@ -59,6 +60,7 @@ class Setting:
     places: int = 256
     deadline_us: int = 2000
     plan_lead_slots: int = 2
+    fibre_us: float = 75
     domains: dict[str, str] = field(default_factory=dict)  # of servers; by default each is its own
     removed: tuple[str, ...] = ()  # the sites that an operator removed
     faults: list[Fault] = field(default_factory=list)
@@ -121,6 +123,10 @@ def read_setting(folder: Path) -> Setting:
     )
     setting.places = setting.carriers * int(numbers["users"])
     setting.deadline_us = read_json(folder / "report.json")["uplink"]["deadline_us"]
+    # A sheet has distances of its own. With none, the pool has the most to spare.
+    has_sheet = re.search(r"^cells: (?!none$)", scenario, re.MULTILINE)
+    km = 0 if has_sheet else float(re.findall(r"^ *distance_km: (\S+)$", scenario, re.MULTILINE)[0])
+    setting.fibre_us = km * FIBRE_US_PER_KM
     if racks := int(numbers.get("domains", 0)):
         setting.domains = {f"server-{n}": f"rack {n % racks}" for n in range(int(numbers["servers"]))}
     run = read_json(folder / "run.json")

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from copies import Copies
 from findings import Findings
 from record import FAULT_MARGIN_US, SETTLE_US, SLOT_US, Fault, Line, Setting, Spans
+from rig_delay import RigDelay
 from streams import Streams
 
 
@@ -30,6 +31,7 @@ class CarrierAudit:
         self.senders: dict[int, int] = defaultdict(int)  # slot: a bit for each place heard in it
         self.user_bits: dict[int, int] = {}
         self.admitted: dict[int, bool] = {}  # slot: whether it was on time
+        self.missed: list[Line] = []
         self.refused_late: dict[int, Line] = {}
         self.submitted: dict[int, tuple[str, ...]] = {}
         self.aired: dict[int, str] = {}
@@ -82,6 +84,8 @@ class CarrierAudit:
         moved = all(abs(line["deadline_us"] + ahead - deadline) >= 1 for ahead in self.hosts_ahead_us)
         if moved and not self.wrong_clock.touch(deadline, deadline):
             found.add("deadline_moved", str(line))
+        if end == "missed":
+            self.missed.append(line)
         if end != "refused":
             self.admitted[slot] = end != "missed" and self.admitted.get(slot, True)
             found.counts["refused"] += line.get("held_back", False)
@@ -114,19 +118,21 @@ class CarrierAudit:
     def count_slots(self) -> None:
         """Promise 5 is judged on the slots that it covers."""
         setting, counts = self.setting, self.found.counts
-        rig_late = Spans(setting.late.get(self.site, []) + setting.late.get("switch", []))
+        delay = RigDelay(setting, self.site)
+        rig_late = {line["slot"] for line in self.missed if delay.explains(line)}
+        rig_behind = Spans(setting.late.get(self.site, []) + setting.late.get("switch", []))
         uncovered = Spans((f.start_us, f.end_us + SETTLE_US) for f in setting.faults if beyond_promise_5(f))
         surges = Spans((f.start_us, f.end_us) for f in setting.faults if f.action == "surge")
         for slot, line in self.refused_late.items():
             window = setting.plan_to_deadline(slot)
-            if not uncovered.touch(*window) and not rig_late.touch(*window):
+            if not uncovered.touch(*window) and not rig_behind.touch(*window):
                 self.found.add("refused_late", str(line))
         for slot, on_time in self.admitted.items():
             window = setting.plan_to_deadline(slot)
             counts["slots_admitted"] += 1
             counts["slots_on_time"] += on_time
             if not uncovered.touch(*window):
-                outcome = "on_time" if on_time else "rig_late" if rig_late.touch(*window) else "missed"
+                outcome = "on_time" if on_time else "rig_late" if slot in rig_late else "missed"
                 counts[f"covered_{outcome}"] += 1
                 if surges.touch(*window):
                     counts[f"surge_{outcome}"] += 1

@@ -15,6 +15,7 @@ def attempt(slot: int, seq: int, end: str) -> Line:
     times = {"t_us": deadline - (2400 if end == "refused" else 1000), "deadline_us": deadline}
     return (
         {"ev": "attempt", "node": "site-0", "slot": slot, "user": 7, "seq": seq, "end": end}
+        | {"server": "server-0"}
         | times
         | data(seq)
     )
@@ -338,6 +339,35 @@ class Rules(unittest.TestCase):
         self.assertEqual(
             [counts[key] for key in ("covered_missed", "surge_missed", "surge_on_time")], [1, 1, 0]
         )
+
+    def test_the_rig_is_blamed_only_for_a_long_delay_of_the_step_that_failed(self) -> None:
+        # The plan is due at 49,000 us, the samples from 50,500 to 51,000, and the verdict at 52,500.
+        no_grant: Line = {"server": "none"}
+        sent, sent_late = {"sent_us": 50_900}, {"sent_us": 51_450}
+        cases: tuple[tuple[Line, list[tuple[float, float]], list[tuple[float, float]], bool], ...] = (
+            (no_grant, [(49_000, 49_320)], [], False),
+            (no_grant, [(49_000, 49_330)], [], True),
+            (no_grant, [(49_100, 50_400)], [], False),
+            (no_grant, [(50_100, 50_500)], [], True),
+            (no_grant, [], [(50_000, 50_330)], True),
+            (no_grant, [(50_500, 52_500)], [(50_500, 52_500)], False),
+            (sent, [(49_000, 50_400)], [(49_000, 50_400)], False),
+            (sent, [(50_950, 52_400)], [], False),
+            (sent, [(51_900, 52_500)], [], True),
+            (sent, [(50_800, 50_900), (50_900, 51_000), (51_000, 52_000)], [], False),
+            (sent_late, [(50_900, 51_450)], [], False),
+            (sent_late, [(50_900, 51_450), (51_450, 51_460)], [], True),
+            (sent_late, [(50_900, 51_450)], [(51_000, 51_450)], False),
+            (sent_late, [(50_900, 51_450)], [(51_500, 51_510)], True),
+            ({}, [(50_900, 52_400)], [], True),
+        )
+        for attempt_has, site, switch, is_rig_late in cases:
+            with self.subTest(attempt=attempt_has, site=site, switch=switch):
+                history = History().change("failed", end="missed", **attempt_has)
+                history.setting.late = {"site-0": site, "switch": switch}
+                counts = history.judge().counts
+                self.assertEqual(counts["covered_rig_late"], is_rig_late)
+                self.assertEqual(counts["covered_missed"], not is_rig_late)
 
     def test_lateness_allows_one_slot_in_a_thousand(self) -> None:
         for missed, rig_late, kept in ((1, 0, True), (2, 0, False), (0, 10, True), (0, 11, False)):

@@ -42,15 +42,19 @@ void EventLines::line(std::string_view event, const auto& format, const auto&...
   out_.append(text.data(), end - text.data());
 }
 
-void EventLines::add(const history::StoredAttempt& event) {
-  line("attempt",
-       FMT_COMPILE(R"("carrier":{},"slot":{},"user":{},"seq":{},"digest":"{}","end":"{}","t_us":{},)"
-                   R"("deadline_us":{},"prbs":{},"mcs":{},"layers":{},"transmission":{},"server":"{}"{}{})"),
-       settings_.carrier_of(event.user), event.slot, user_of(event), count_of(event.seq),
-       Hex(event.digest).text(), kEndNames[static_cast<std::size_t>(event.end)], us(event.t),
-       us(settings_.deadline_of(event.slot) - event.clock_offset), event.prbs, event.mcs, event.layers(),
-       event.transmission, event.server.name(), std::string_view(event.gives_up ? R"(,"gives_up":true)" : ""),
-       std::string_view(event.held_back ? R"(,"held_back":true)" : ""));
+void EventLines::add(const history::StoredAttempt& event, bool with_sending) {
+  const std::string sent = with_sending && event.samples_sent != kNever
+                               ? fmt::format(FMT_COMPILE(R"(,"sent_us":{})"), us(event.samples_sent))
+                               : "";
+  line(
+      "attempt",
+      FMT_COMPILE(R"("carrier":{},"slot":{},"user":{},"seq":{},"digest":"{}","end":"{}","t_us":{},)"
+                  R"("deadline_us":{},"prbs":{},"mcs":{},"layers":{},"transmission":{},"server":"{}"{}{}{})"),
+      settings_.carrier_of(event.user), event.slot, user_of(event), count_of(event.seq),
+      Hex(event.digest).text(), kEndNames[static_cast<std::size_t>(event.end)], us(event.t),
+      us(settings_.deadline_of(event.slot) - event.clock_offset), event.prbs, event.mcs, event.layers(),
+      event.transmission, event.server.name(), std::string_view(event.gives_up ? R"(,"gives_up":true)" : ""),
+      std::string_view(event.held_back ? R"(,"held_back":true)" : ""), sent);
 }
 
 void EventLines::add(const history::Hold& event) {

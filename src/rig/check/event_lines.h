@@ -15,7 +15,8 @@ class EventLines {
   EventLines(const protocol::Settings& settings, NodeId node, Life life, std::string& out)
       : settings_(settings), node_(node.name()), life_(life), out_(out) {}
 
-  void add(const history::StoredAttempt& event);
+  /// `with_sending` also gives when its last sample left, if it did.
+  void add(const history::StoredAttempt& event, bool with_sending = false);
   void add(const history::Hold& event);
   void add(const history::Acknowledge& event);
   void add(const history::Takeover& event);
