@@ -3,7 +3,7 @@
 #include "cores/ledger.h"
 #include "cores/meter.h"
 
-/// Admission of work to a host's cores: it takes costs, and returns grants. docs/admission.md has the rules.
+/// Admission of work to a host's cores: it takes costs, and returns grants. See journal/one-demand-test.md.
 namespace ranpool::cores {
 
 struct Host {

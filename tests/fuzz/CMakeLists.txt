@@ -1,3 +1,5 @@
+# Run each as `fuzz_NAME -use_value_profile=1`. Give the three nodes -max_len=65536, and pusch_wire -max_len=49.
+# Start `stored` from a node's real files, and `vectors` from the lines in tests/data.
 ranpool_fuzzer(envelope ranpool::node)
 ranpool_fuzzer(server ranpool::stage)
 ranpool_fuzzer(site ranpool::stage)

@@ -70,7 +70,7 @@ TEST(Gmac, IsAesGcmWithNothingToEncrypt) {
 
 using NonceFields = std::tuple<std::uint64_t, std::uint16_t, std::uint32_t>;
 
-/// Salt, series and count, from where docs/fronthaul.md puts them.
+/// Salt, series and count, from where journal/fronthaul-conformance.md puts them.
 NonceFields nonce_in(const Buffer& bytes) {
   NonceFields nonce;
   WireReader(Bytes(bytes).subspan(10)).get(std::get<1>(nonce));

@@ -1,6 +1,10 @@
 #!/usr/bin/env bash
 # Usage: page.sh PREFIX PAGE
-# Runs the ```sh blocks of a Markdown page. "Documented commands" in docs/development.md has the rules.
+# Runs the ```sh blocks of a Markdown page in order, shortened by shortened.sh. Blocks with sudo or ssh are skipped,
+# and "# exits 1" after a command expects that status. A comment before a block changes how it is run:
+#   <!-- test: as written -->    shortens nothing
+#   <!-- test: add OPTIONS -->   shortens with those
+#   <!-- test: skip, REASON -->  only checks its options against --help
 # shellcheck source=tests/package/common.sh
 source "$(dirname "$0")/common.sh"
 page=$1

@@ -5,7 +5,7 @@
 #include "base/time.h"
 
 /// What a simulated server pays for everything but the physical layer, whose steps bring their own costs.
-/// docs/simulator.md says where each figure comes from.
+/// journal/simulator.md says where each figure comes from.
 namespace ranpool::rig::sim {
 
 struct DatagramCost {

@@ -2,7 +2,7 @@
 
 #include "base/time.h"
 
-/// What several parts of admission share. docs/admission.md says what each is for.
+/// What several parts of admission share.
 namespace ranpool::server {
 
 /// The memory of what follows the machine.

@@ -10,8 +10,8 @@
 namespace ranpool::server {
 
 /// Trunk reservation: a shard answers its conforming sites at once out of the host's counters, and the others
-/// once the dealer has answered, out of what is left. docs/admission.md gives the rules, and why they bound
-/// lateness.
+/// once the dealer has answered, out of what is left. The rules are in journal/one-demand-test.md and
+/// journal/link-sharing.md.
 class TrunkAdmission final : public AdmissionPolicy {
  public:
   explicit TrunkAdmission(const AdmissionSetup& setup);
