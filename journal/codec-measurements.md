@@ -1,6 +1,19 @@
 # The codec's measurements, case by case
 
-[The manual](../docs/codec.md#speed) has the summary, the machine and how OCUDU was built.
+## One code block
+
+The table gives microseconds for one code block at Z = 384, with 6 full iterations. They were measured on one idle virtual Zen 5 core with g++ 12, and load can add half.
+
+Each is the median of 11 runs by turns of `ranpool bench decode` and OCUDU's `ldpc_decoder_benchmark -L 384 -I 6 -R 500`. OCUDU was commit 9b0cfa6, built with `-O3 -march=native`.
+
+| graph, coded bits | OCUDU AVX2 / AVX-512 | AVX-512 | AVX2 | portable |
+| --- | --- | --- | --- | --- |
+| 1, 9,216 | 33.6 / 39.2 | 3.70 | 5.41 | 111 |
+| 1, 25,344 | 190 / 207 | 14.2 | 22.6 | 339 |
+| 2, 4,608 | 19.3 / 21.4 | 1.83 | 3.12 | 53 |
+| 2, 19,200 | 140 / 148 | 8.35 | 12.7 | 201 |
+
+The portable code is too slow for real time.
 
 ## Speed on the default traffic
 

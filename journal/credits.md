@@ -2,7 +2,7 @@
 
 **Problem.** In overload about 80% of attempts were repeats of a refusal. Each wastes a device's transmission, and each took of its site's tokens, so a site that had been refused soon counted as surging.
 
-**Decision.** The site learns [a credit](../docs/admission.md#credits) from its grants, and tells its MAC. It needs no message from the servers, and so covers the link and the ports too. The unit is PRBs times antennas, which a MAC knows for any carrier.
+**Decision.** The site learns [a credit](../docs/architecture.md#admission) from its grants, and tells its MAC. It needs no message from the servers, and so covers the link and the ports too. The unit is PRBs times antennas, which a MAC knows for any carrier.
 Uplink tokens now pay for what was granted and what waits in the devices. A refusal only leaves a block among what waits. Grants alone would not do: in a unit test, sites that surged then kept their tokens, and the standing queue starved a wide block.
 So a MAC that reports no buffer status is charged for its refusals, as before.
 

@@ -38,7 +38,7 @@ office key passes that within an hour.
 | A subkey for each thread, from a random salt | yes | a server seals with three sealers in turn, so each peer would keep three subkeys of 1 kB warm for it |
 | A subkey for each life of a node, from a salt that its threads share | yes | chosen. Office traffic, and a site's two directions, no longer share one expanded key |
 
-The subkey is one block of AES-CMAC, as in [XAES-256-GCM](https://c2sp.org/XAES-256-GCM); [the wire format](../docs/fronthaul.md#the-keyed-check) has the fields. They fit the old
+The subkey is one block of AES-CMAC, as in [XAES-256-GCM](https://c2sp.org/XAES-256-GCM); [the wire format](fronthaul-conformance.md#the-keyed-check) has the fields. They fit the old
 nonce and the reserved 16 bits, so no datagram grew. That leaves the salt 64 bits, which is enough because the sender and its life go into the subkey too: salts
 need differ only between starts that took the same life number.
 

@@ -4,7 +4,7 @@
 Three patches in a row each moved the bug (L41, L48, L49).
 
 **Choice.** A folder on a host has a lineage: the life in which the node first ran from it. Peers ask each new start for it, save it, and pass it on. Whatever depends on a replacement being known waits until enough failure domains know.
-[Guarantees](../docs/pool-map.md#replacing-a-node) has the rules.
+[Turns](turns.md) has the rules that hold now.
 
 A new lineage is a guess by the host's clock, and the first peers that know a higher one raise it. One that was read from disk is never raised. So a wrong clock costs a round trip.
 If none of its first peers knows the predecessor and its clock is behind that one's first start, a replacement can later be stopped by mistake. That is loud, and the message says what to do.

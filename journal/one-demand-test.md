@@ -5,7 +5,7 @@ Live results for promise 5 here rest on a rule that called a missed slot rig-lat
 **Problem.** On the busy hour, 0.6.0 carried one carrier a core with the cores 11% used. Five tests each kept a reserve, and none knew the TDD pattern. A site without tokens got one slot of the cores in five, a shard had 1.2 slots for five slots' packets,
 and the downlink was forecast as its mean, though DDDSU hands none in during the first millisecond of an uplink burst.
 
-**Decision.** The library `cores` has one running sum with one margin, and forecasts each slot of the pattern ([the rules](../docs/admission.md#cores)). [Credits](credits.md) came with it. Figures are simulated unless marked.
+**Decision.** The library `cores` has one running sum with one margin, and forecasts each slot of the pattern ([the rules](#cores)). [Credits](credits.md) came with it. Figures are simulated unless marked.
 
 ## Why the prototype was late
 

@@ -6,7 +6,7 @@ This is the admission of release 0.2.0 (commit 499b5e6). [Admission without a lo
 the whole was on time. It was not, outside the range that it had been tuned in: a port that came up at a tenth of its rate was 8% on time, a block too
 large for one server was refused for ever, and a search over the whole documented range found 12 late schedules in 100.
 
-**Choice.** One demand test with a crash term, token buckets, and four loops ([docs](../docs/admission.md)). All figures here are simulated, on one seed unless
+**Choice.** One demand test with a crash term, token buckets, and four loops. All figures here are simulated, on one seed unless
 they say otherwise. "The search" is `ranpool search --kinds surges`, which judges each surge's own window, and has a crash in half of its schedules.
 
 ## What a crash costs

@@ -116,3 +116,34 @@ The 0.20 is one antenna at 400 Hz, near its error floor, where the staircase wan
 - **That memory held the receiver back.** The three changes that shrink its working set gave 4% together. Counting iterations gave far more: 98% of clean code blocks took two, only because a third of row 3's checks fail by chance at MCS 27.
 - **Not built: final taps for each subcarrier**, which need 36 operations in place of 76. At 30 dB even 10 Hz of Doppler counts as drift, and taps for several layers are not linear in time. It would have been a second path, for still channels.
 - **Not built: unpacking inside the equaliser.** It spares one store and one load a vector, which do not use the vector ports, and it would put the compression's format into every kernel.
+
+## Accuracy against the standard and OCUDU
+
+Each row is a command of `bench_phy_tables`, on generated signals with adaptive compression unless it says otherwise. OCUDU is [built as for the codec](codec-measurements.md), with its default estimator and 8 iterations. Decibels are for 10% errors at the first try.
+
+| command | result |
+| --- | --- |
+| `conformance --blocks 1500` | TS 38.104 table 8.2.1.2-7 asks for 70% of the greatest throughput. Its six rows reach 88% to 100%, and OCUDU 84% to 97% |
+| `layers --blocks 1500` | That table's four rows for two layers on two and four antennas reach 99% to 100%. They reach 70% at 2.5 to 3 dB below the SNR that it allows |
+| `shapes` | With 25 PRBs, a still echo and 9-bit samples, other pilots and DFT-s-OFDM need at most 0.6 dB more than 14 symbols with two of DM-RS. With as many antennas as layers, two layers need up to 0.6 dB more and four up to 1.2 |
+| `curve --blocks 15000` | On a flat channel, 0.36 dB better than OCUDU without compression, in the mean |
+| `fading` | With fading and offsets, OCUDU reaches 10% at 90 of 116 points, and ranpool at all. It is 0.46 dB better at the median, and equal at worst |
+| `interference` | With one antenna of four useless, a tenth of the PRBs jammed or one spur, from -10 to 30 dB: at most 0.3 dB worse than with those samples blanked |
+
+## Times on the same host
+
+**Mixed traffic.** `bench_phy` gives these nanoseconds a PRB for the default traffic with retransmissions, as the best of nine runs:
+
+| | flat, one antenna | TDLA30, one | TDLA30, four |
+| --- | --- | --- | --- |
+| Uplink: compressed samples to checked bytes | 800 | 830 | 1,540 |
+| the same for blocks of 1 to 4 PRBs | 1,290 | 1,780 | 2,910 |
+| Downlink | 64 | | |
+
+**The widest blocks.** `bench_phy --benchmark_filter=Layers` times one block of 273 PRBs at MCS 27. Each cell has microseconds with AVX-512, and then with AVX2. The uplink has four antennas, and about 2 dB more SNR than it needs. Only its channel estimate must run on one core.
+
+| layers | bytes | uplink | of that, the estimate | uplink with 4 dB more | to scrambled bits | to the samples of four ports |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 36,897 | 360, 440 | 90, 110 | 180, 300 | 17, 24 | 54, 91 |
+| 2 | 73,766 | 490, 680 | 85, 120 | 350, 450 | 30, 48 | 76, 130 |
+| 4 | 147,483 | 1,250, 1,940 | 190, 280 | 990, 1,370 | 54, 100 | 110, 220 |

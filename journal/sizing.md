@@ -16,7 +16,7 @@ bytes back for that, and the same 60 runs all hold.
 
 The search only has to land near the answer, so it uses a steep part of the curve. The guarantee comes from the final runs, which are fresh each time the
 size grows: reusing the ones that failed would fit the size to them. Trying again until a set passes still flatters the stated confidence a little, which
-is why the answers were also played on seeds from outside ([Sizing](../docs/sizing.md#results)).
+is why the answers were also played on seeds from outside.
 
 **What limits a size is found by experiment,** by replaying a failed run with plenty of one thing. The servers' counters of refusals by cause were the first idea, but they
 called the refusals above "link", and they know nothing of a site's own link or of late slots.
@@ -96,6 +96,17 @@ Those 20 runs are of `sized.yaml`, which leaves out the charge for large servers
 | **Give both, and play the second** | chosen. On `inventory.yaml` with 20 runs it is 15.5 Gbit/s beside 7.75, and takes 104 s in place of 84 |
 
 The second starts from twice the link, and is not bisected. So it is too large where the downlink decides the link.
+
+## The gains of 0.6.0, and the estimates
+
+| Network | Options | Answer | Boxes' cores | Gain | Without the spare |
+| --- | --- | --- | --- | --- | --- |
+| `region`, on 0.6.0 | `--server-cores 16` | 3 x 16 cores, 104 Gbit/s, ports of 200. Of 60 runs, 57 held | 53 | **1.1** | 1.7 |
+| `kestrel`, on 0.6.0 | `--runs 24 --seconds 0.1` | Over 6 x 12 cores or 85 Gbit/s. It was stopped after 80 CPU-minutes | 243, on 0.3.0 | **under 3.4** | |
+| `kestrel`, estimated | `--quick` | 5 x 11 cores, 70 Gbit/s | 276 | 5.0 | 6.3 |
+| 240 sites like those of `mixed`, estimated | `--quick --server-cores 16` | 8 x 16 cores, 324 Gbit/s | 388 | 3.0 | 3.5 |
+
+No full search has confirmed the two estimates. Kestrel's is below sizes that its stopped search rejected. Their gains are also fragile, because many sites need just about one core: an earlier build gave 4.6 and 2.1.
 
 ## The exact rules in 0.7.0
 

@@ -62,7 +62,7 @@ attempts went unsent. The room for them is now worked out from the settings, and
 
 ## Cost
 
-See [Performance](../docs/performance.md#the-third-copy). Without the third copy, the power-cut case delivers 25,055 of 33,135 acknowledged blocks.
+It costs the pool less than two runs differ by. On 0.6.0, sites of two carriers used 1.6 MB at the median and 5.1 MB at most. Without the third copy, the power-cut case delivers 25,055 of 33,135 acknowledged blocks.
 
 ## The exact rules in 0.7.0
 
