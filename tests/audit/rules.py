@@ -3,8 +3,10 @@
 Those of the slot are here. `streams` follows each user's blocks, and `copies` their holders.
 """
 
+import heapq
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from operator import itemgetter
 
 from copies import Copies
 from findings import Findings
@@ -18,6 +20,17 @@ def beyond_promise_5(fault: Fault) -> bool:
     if fault.node.startswith(("server", "upper")):
         return fault.action == "clock"
     return fault.action != "surge"
+
+
+def with_uppers_merged(lines: Iterable[Line]) -> Iterator[Line]:
+    """A site may pass between upper nodes, whose calls are then one stream. Each keeps its own order."""
+    calls: dict[str, list[Line]] = defaultdict(list)
+    for line in lines:
+        if line["node"].startswith("upper") and "t_us" in line:
+            calls[line["node"]].append(line)
+        else:
+            yield line
+    yield from heapq.merge(*calls.values(), key=itemgetter("t_us"))
 
 
 class CarrierAudit:
@@ -57,7 +70,7 @@ class CarrierAudit:
             "air": self.air,
         }
         counts = self.found.counts
-        for line in lines:
+        for line in with_uppers_merged(lines):
             counts["lines"] += 1
             if taker := takers.get(line["ev"]):
                 taker(line)

@@ -307,6 +307,15 @@ class Rules(unittest.TestCase):
         found = History().site_reboots().drop("deliver 1").add(later, deliver(1, 560_000), END).judge()
         self.assertEqual((found.broken, found.counts["delivered"], found.counts["ended"]), ({}, 2, 2))
 
+    def test_upper_nodes_that_had_a_site_in_turn_make_one_stream(self) -> None:
+        def broken(*of_the_other: Line) -> set[str]:
+            lines = (line | {"node": "upper-1"} for line in of_the_other)
+            return set(History().drop("deliver 0").add(*lines).judge().broken)
+
+        self.assertEqual(broken(deliver(0, 400_000)), set())
+        self.assertEqual(broken(deliver(0, 600_000)), {"out_of_order"})
+        self.assertIn("delivered_twice", broken(deliver(0, 400_000), deliver(1, 400_001)))
+
     def test_each_surge_is_judged_by_itself(self) -> None:
         found = Findings()
         found.surges.update({(0, "on_time"): 9000, (5e5, "on_time"): 500, (5e5, "missed"): 1})
