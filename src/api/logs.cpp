@@ -1,6 +1,7 @@
 #include "api/logs.h"
 
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "durable/log.h"
@@ -22,7 +23,10 @@ class OneLog final : public Logs {
         thread_([this, &receiver] { writer_.run([&]() -> Receiver& { return receiver; }); }) {}
   ~OneLog() override { writer_.abandon(); }
 
-  void claim(int /*site*/) override { writer_.claim(); }
+  // A site that is added during the run comes under the claim that stands.
+  void claim(int site) override {
+    if (!sites_.insert(site).second || sites_.size() == 1) writer_.claim();
+  }
   std::optional<std::vector<upper::Entry>> ledger(int site) override { return writer_.ledger(site); }
   std::size_t unsynced() override { return writer_.unsynced(); }
   void finish() override {
@@ -35,6 +39,7 @@ class OneLog final : public Logs {
  private:
   void write(const Call& call, Bytes block) override { writer_.add(call, block); }
 
+  std::set<int> sites_;
   LogWriter writer_;
   std::jthread thread_;
 };

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "daemon/applied.h"
 #include "daemon/ends/own_site.h"
 #include "daemon/ends/owning_node.h"
 #include "daemon/ends/recorded_application.h"
@@ -34,6 +35,54 @@ daemon::NodeOptions node_options(const fs::path& folder, NodeKind kind, int inde
           .dpdk = options.dpdk};
 }
 
+Network network_of(const config::Deployment& deployment, std::int64_t epoch) {
+  const protocol::Settings& settings = deployment.settings;
+  Network network{.sites = settings.sites,
+                  .carriers_per_site = settings.carriers_per_site,
+                  .users_per_carrier = settings.users_per_carrier,
+                  .prbs = settings.prbs,
+                  .servers = settings.servers,
+                  .uppers = settings.uppers,
+                  .antennas = settings.phy.antennas,
+                  .epoch = epoch,
+                  .tdd_pattern = settings.tdd_pattern};
+  for (int site = 0; site < settings.sites; ++site) {
+    network.site_names.push_back(deployment.site_name(site));
+    network.site_uppers.push_back(settings.upper_of_site(site));
+  }
+  for (int carrier = 0; carrier < settings.carriers(); ++carrier) {
+    network.carrier_prbs.push_back(settings.prbs_of(carrier));
+    network.carriers.push_back(settings.carrier(carrier));
+  }
+  return network;
+}
+
+Network network_of(const protocol::Edition& edition, std::int64_t epoch) {
+  config::Deployment deployment;
+  deployment.settings = edition.exact;
+  Network network = network_of(deployment, epoch);
+  network.site_names = edition.site_names;
+  return network;
+}
+
+struct OwnUpperParts {
+  OwnUpperParts(const daemon::Role& role, int index, node::Host& host, MutableBytes surviving,
+                upper::Application& outside)
+      : application(role.deployment, index, host.history(), surviving, outside, role.options.supervised) {
+    const protocol::TellProgram tell_both = [this, &role](const protocol::Edition& later) {
+      application.follow(later.exact);
+      role.tell(later);
+    };
+    product = upper::make_endpoint(role.deployment.settings, index, host, application,
+                                   role.tell ? tell_both : nullptr);
+  }
+
+  void after_turn() {}
+
+  daemon::RecordedApplication application;
+  std::unique_ptr<node::Node> product;
+};
+
 class UpperRole final : public daemon::Role {
  public:
   UpperRole(const daemon::NodeOptions& node, config::Deployment& of, upper::Application& application)
@@ -47,8 +96,8 @@ class UpperRole final : public daemon::Role {
   }
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
-    return std::make_unique<daemon::OwningNode<daemon::UpperParts<daemon::RecordedApplication>>>(
-        deployment, node.index(), host, surviving, application_, options.supervised);
+    return std::make_unique<daemon::OwningNode<OwnUpperParts>>(*this, node.index(), host, surviving,
+                                                               application_);
   }
   void add_facts(const daemon::NodeMemory& memory, bool /*stopped*/,
                  daemon::ProcessFacts& facts) const override {
@@ -89,7 +138,7 @@ class SiteRole final : public daemon::Role {
   }
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
-    return daemon::make_own_site(deployment, node.index(), host, surviving, own_.site, own_.stop);
+    return daemon::make_own_site(deployment, node.index(), host, surviving, own_.site, own_.stop, tell);
   }
 
  private:
@@ -109,13 +158,33 @@ class ServerRole final : public daemon::Role {
   const MakeDecoder& make_decoder_;
 };
 
-config::Deployment deployment_in(const fs::path& folder) {
+config::Deployment deployment_in(const fs::path& folder, NodeId node) {
   if (!fs::exists(folder / config::kDeploymentFile)) {
     throw InputError(
         fmt::format("{0} has no {1}. If an earlier release configured it, run `ranpool upgrade {0}`",
                     folder.string(), config::kDeploymentFile));
   }
-  return config::read_deployment(folder);
+  config::Deployment deployment = config::read_deployment(folder);
+  daemon::take_applied(deployment, folder, node);
+  return deployment;
+}
+
+// An earlier run of the same Pool, or a node that shares its folder, may have saved a later version.
+void bring_up_to_date(const Network& known, const config::Deployment& deployment, NodeId node,
+                      const AttachOptions& options) {
+  const Network now = network_of(deployment, known.epoch);
+  const auto concerning = [&](const Network& network) {
+    const std::span all(network.carriers);
+    const std::size_t count = network.carriers_per_site;
+    return node.kind() == NodeKind::kSite ? all.subspan(node.index() * count, count) : all;
+  };
+  if (deployment.settings.version == 0 || node.kind() == NodeKind::kServer ||
+      std::ranges::equal(concerning(known), concerning(now)))
+    return;
+  if (!options.on_network)
+    throw std::runtime_error(
+        "other sites or carriers have been applied since this Pool was made. Make another");
+  options.on_network(now);
 }
 
 /// A node that polls confines the thread, and the next life needs all of the caller's CPUs again.
@@ -146,14 +215,18 @@ void run_process(const daemon::Role& role, const AttachOptions& options) {
 }
 
 template <typename Role>
-void attach(daemon::NodeOptions node, const AttachOptions& options, auto& part) {
+void attach(const Network& known, daemon::NodeOptions node, const AttachOptions& options, auto& part) {
   if (!node.state.empty() && !fs::is_directory(node.state) &&
       (fs::exists(node.state) || !fs::is_directory(fs::absolute(node.state / "..").lexically_normal())))
     throw InputError(
         fmt::format("the state folder {} is not a folder, and cannot be made", node.state.string()));
   const Affinity affinity;
-  config::Deployment deployment = deployment_in(node.folder);
-  const Role role(node, deployment, part);
+  config::Deployment deployment = deployment_in(node.folder, node.node);
+  bring_up_to_date(known, deployment, node.node, options);
+  Role role(node, deployment, part);
+  if (options.on_network) {
+    role.tell = [&](const protocol::Edition& later) { options.on_network(network_of(later, known.epoch)); };
+  }
   // Every polling core reads it.
   alignas(64) std::atomic<bool> stop = false;
   const std::stop_callback on_request(options.stop, [&stop] { stop = true; });
@@ -185,6 +258,7 @@ void attach(daemon::NodeOptions node, const AttachOptions& options, auto& part) 
 }  // namespace
 
 Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(folder)) {
+  daemon::furnish(folder_);
   const auto until = std::chrono::steady_clock::now() + wait;
   while (!fs::exists(folder_ / daemon::kAddressBookFile)) {
     if (std::chrono::steady_clock::now() >= until) {
@@ -194,42 +268,29 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(kPollMs));
   }
-  const config::Deployment deployment = deployment_in(folder_);
-  const protocol::Settings& settings = deployment.settings;
-  network_ = {.sites = settings.sites,
-              .carriers_per_site = settings.carriers_per_site,
-              .users_per_carrier = settings.users_per_carrier,
-              .prbs = settings.prbs,
-              .servers = settings.servers,
-              .uppers = settings.uppers,
-              .antennas = settings.phy.antennas,
-              .tdd_pattern = settings.tdd_pattern};
-  for (int site = 0; site < settings.sites; ++site) network_.site_names.push_back(deployment.site_name(site));
-  for (int carrier = 0; carrier < settings.carriers(); ++carrier) {
-    network_.carrier_prbs.push_back(settings.prbs_of(carrier));
-    network_.carriers.push_back(settings.carrier(carrier));
-  }
-  network_.epoch = live::read_address_book(folder_ / daemon::kAddressBookFile).epoch;
-  decodes_ = !settings.phy.samples_carry_payload();
+  const config::Deployment deployment = deployment_in(folder_, {});
+  network_ = network_of(deployment, live::read_address_book(folder_ / daemon::kAddressBookFile).epoch);
+  decodes_ = !deployment.settings.phy.samples_carry_payload();
 }
 
 void Pool::run_upper(int index, upper::Application& application, const AttachOptions& options) const {
-  attach<UpperRole>(node_options(folder_, NodeKind::kUpper, index, network_.uppers, options), options,
-                    application);
+  attach<UpperRole>(network_, node_options(folder_, NodeKind::kUpper, index, network_.uppers, options),
+                    options, application);
 }
 
 std::size_t Pool::run_site(int index, fapi::Site& site, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a radio of your own needs `decoder.kind: ldpc`");
   OwnSite own{site};
-  attach<SiteRole>(node_options(folder_, NodeKind::kSite, index, network_.sites, options), options, own);
+  attach<SiteRole>(network_, node_options(folder_, NodeKind::kSite, index, network_.sites, options), options,
+                   own);
   if (own.stop.thrown) std::rethrow_exception(own.stop.thrown);
   return own.stop.unsafe_ues;
 }
 
 void Pool::run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a decoder of your own needs `decoder.kind: ldpc`");
-  attach<ServerRole>(node_options(folder_, NodeKind::kServer, index, network_.servers, options), options,
-                     make_decoder);
+  attach<ServerRole>(network_, node_options(folder_, NodeKind::kServer, index, network_.servers, options),
+                     options, make_decoder);
 }
 
 }  // namespace ranpool

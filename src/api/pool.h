@@ -30,7 +30,8 @@ struct Network {
   int users_per_carrier = 0;
   int prbs = 0;  ///< of the widest carrier
   int servers = 0;
-  /// Upper node `n` has the sites whose number leaves `n` when divided by this.
+  /// Upper node `n` has the sites whose number leaves `n` when divided by this, unless upper nodes have been
+  /// added.
   int uppers = 0;
   /// By carrier. One that its site does not have has 0, and nobody is asked for it.
   std::vector<int> carrier_prbs = {};
@@ -42,6 +43,8 @@ struct Network {
   /// Each one's spacing, duplex, antennas, layers and block check.
   std::vector<protocol::Carrier> carriers = {};
   std::string tdd_pattern = {};
+  /// The upper node that each site is dealt to.
+  std::vector<int> site_uppers = {};
 
   /// Whether the carrier has a slot of that direction which `slot` names. It counts 0.5 ms at any spacing.
   bool carries(CarrierId carrier, Direction direction, Slot slot) const {
@@ -70,6 +73,10 @@ struct AttachOptions {
   /// Once the node has its address, keys and state, this is given a function by which any thread can read the
   /// node's air time. It is given an empty one before the run returns, and the first is void from then on.
   std::function<void(std::function<Nanos()>)> lend_clock = {};
+  /// For a program that takes the sites and carriers of `ranpool pool apply` while it runs. It is called like
+  /// the site or the application, and before any call that rests on the new network. Without it, the program
+  /// keeps its `Pool::network`, and the node logs when it should be restarted.
+  std::function<void(const Network&)> on_network = {};
 };
 
 using MakeDecoder = std::function<std::unique_ptr<nr::CodeBlockDecoder>()>;
@@ -81,6 +88,7 @@ class Pool {
   /// Waits this long for the folder, so that the program may be started together with the run.
   explicit Pool(std::filesystem::path folder, std::chrono::milliseconds wait = std::chrono::seconds(10));
 
+  /// As the folder had it when this was made.
   const Network& network() const { return network_; }
 
   /// These are one life of the node. They return when a stop is requested or `ranpool run` ends, and may

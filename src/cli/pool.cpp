@@ -5,6 +5,8 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/pool_apply.h"
+#include "daemon/applied.h"
 #include "daemon/process_facts.h"
 #include "membership/map_store.h"
 #include "rig/check/run_facts.h"
@@ -29,15 +31,21 @@ struct Options {
   bool force = false;
   bool shared = false;
   bool json = false;
+  ApplyOptions apply;
 };
 
 struct Pool {
-  explicit Pool(const std::filesystem::path& folder)
-      : settings(!exists(folder / rig::kScenarioFile) && exists(folder / config::kDeploymentFile)
-                     ? config::read_deployment(folder).settings
-                     : rig::read_scenario(folder).settings) {
+  explicit Pool(const std::filesystem::path& folder) {
+    daemon::furnish(folder);
+    config::Deployment deployment =
+        !exists(folder / rig::kScenarioFile) && exists(folder / config::kDeploymentFile)
+            ? config::read_deployment(folder)
+            : config::Deployment{.settings = rig::read_scenario(folder).settings};
+    daemon::take_newest(deployment, folder);
+    settings = deployment.settings;
     if (!exists(folder / rig::kAddressBookFile)) return;
     book = live::read_address_book(folder / rig::kAddressBookFile);
+    daemon::add_spares(book, settings);
     daemon::take_from_book(settings, book, daemon::read_dealing(folder, book.epoch));
   }
 
@@ -47,23 +55,23 @@ struct Pool {
 
 /// Whether the facts of other hosts' nodes may have come with a copy of the folder. Those stand still, while
 /// one host's go on.
-bool is_a_copy(const Options& options, const Pool& pool) {
+bool is_a_copy(const Options& options, const live::AddressBook& book) {
   std::map<decltype(live::Address::host), Nanos> last_written;
   for (const daemon::ProcessFacts& facts : rig::read_process_facts(options.folder)) {
-    const auto node = pool.book.nodes.find(facts.nodes.front());
-    if (facts.epoch != pool.book.epoch || node == pool.book.nodes.end()) continue;
+    const auto node = book.nodes.find(facts.nodes.front());
+    if (facts.epoch != book.epoch || node == book.nodes.end()) continue;
     Nanos& last = last_written.try_emplace(node->second.host, facts.written).first->second;
     last = std::max(last, facts.written);
   }
   std::multiset<Nanos, std::greater<>> times;
   for (const auto& [host, written] : last_written) times.insert(written);
   // Facts are written once a second.
-  const auto lag = static_cast<Nanos>(3 * live::kWallSecond / pool.book.time_scale);
+  const auto lag = static_cast<Nanos>(3 * live::kWallSecond / book.time_scale);
   return times.size() >= 2 && *times.begin() - *std::next(times.begin()) > lag;
 }
 
 // Nodes leave files in their folder, under their own names.
-void require_one_map(const Options& options, const Pool& pool) {
+void require_one_map(const Options& options, const live::AddressBook& book) {
   namespace fs = std::filesystem;
   if (options.shared || exists(options.folder / membership::kEtcdFile)) return;
   std::set<std::string> names;
@@ -76,12 +84,12 @@ void require_one_map(const Options& options, const Pool& pool) {
   }
   std::set<decltype(live::Address::host)> hosts;
   std::set<decltype(live::Address::host)> here;
-  for (const auto& [node, address] : pool.book.nodes) {
+  for (const auto& [node, address] : book.nodes) {
     if (address.is_loopback()) continue;
     hosts.insert(address.host);
     if (names.contains(node.name())) here.insert(address.host);
   }
-  if (hosts.size() < 2 || (here.size() >= 2 && !is_a_copy(options, pool))) return;
+  if (hosts.size() < 2 || (here.size() >= 2 && !is_a_copy(options, book))) return;
   throw InputError(
       fmt::format("this pool is on {} hosts, and nothing shows that they share {}, so the change would reach "
                   "only those that "
@@ -237,7 +245,7 @@ void move_sites(const Options& options) {
   if (options.nodes.size() < 2)
     throw InputError("name the sites, and then the upper node that is to have them");
   const Pool pool(options.folder);
-  require_one_map(options, pool);
+  require_one_map(options, pool.book);
   std::vector<NodeId> sites;
   sites.reserve(options.nodes.size());
   for (const std::string& name : options.nodes) sites.push_back(Roster(pool.settings).node_named(name));
@@ -278,7 +286,7 @@ void move_sites(const Options& options) {
 void change_map(const Options& options, Change change) {
   check_wait(options);
   const Pool pool(options.folder);
-  require_one_map(options, pool);
+  require_one_map(options, pool.book);
   const auto store = membership::open_store(options.folder);
   std::vector<NodeId> nodes;
   std::map<NodeId, live::Address> joining;
@@ -307,7 +315,7 @@ void change_map(const Options& options, Change change) {
 
 void advance_map(const Options& options) {
   const Pool pool(options.folder);
-  require_one_map(options, pool);
+  require_one_map(options, pool.book);
   const auto store = membership::open_store(options.folder);
   print_status(*store, update(*store, pool.settings, [&](Roster& newest) {
     newest.leave_out(pool.book.spares);
@@ -342,6 +350,8 @@ void add_pool_commands(CLI::App& app) {
     roster.leave_out(known.book.spares);
     if (options->json) return fmt::print("{}", roster.json());
     print_status(*store, roster);
+    if (known.settings.version > 0)
+      fmt::print("The configuration is at version {}.\n", known.settings.version);
     const membership::TurnBook book = read_turns(*options, known.settings);
     print_holders(book, roster, known.settings);
     print_turns(book, known.settings.sites);
@@ -390,6 +400,23 @@ void add_pool_commands(CLI::App& app) {
                " upper-0");
   add_flagging(&node::Turn::is_accepted, "accept",
                "Clear the page that a loss cannot be ruled out, or that a ledger went back", " site-17");
+
+  CLI::App* apply =
+      add_verb(*pool, *options, "apply", "Add servers, sites or upper nodes, or change carriers, under load",
+               " new.yaml");
+  apply
+      ->add_option("FILE", options->apply.file,
+                   "A copy of pool.yaml that describes the whole pool as it is to be")
+      ->required();
+  apply->add_flag("--dry-run", options->apply.dry_run, "Say what would change, and change nothing");
+  apply->add_flag("--stopped", options->apply.is_stopped,
+                  "No node runs, and every folder has been given FILE as its pool.yaml");
+  add_shared_flag(apply);
+  apply->callback([options] {
+    daemon::furnish(options->folder);
+    require_one_map(*options, live::read_address_book(options->folder / rig::kAddressBookFile));
+    apply_configuration(options->folder, options->apply);
+  });
 
   CLI::App* advance = add_verb(*pool, *options, "advance",
                                "Have nodes follow a store that has gone back to an older map", " 17");

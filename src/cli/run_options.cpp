@@ -19,13 +19,15 @@ namespace fs = std::filesystem;
 
 // The next run writes over these, and may be reading them.
 constexpr std::array kInputs = {"scenario.yaml", "scenario.rows", "scenario.upload"};
-constexpr std::array kResults = {"report.json",     "report.html",    "run.json",   "network.yaml",
-                                 "ranpool.log",     "prometheus.yml", "alerts.yml", "pool-map.json",
-                                 "pool-turns.json", "fronthaul.pcap", "pool.yaml",  rig::kFirstUppersFile};
+constexpr std::array kResults = {"report.json",     "report.html",        "run.json",     "network.yaml",
+                                 "ranpool.log",     "prometheus.yml",     "alerts.yml",   "pool-map.json",
+                                 "pool-turns.json", "pool-config.json",   "applied.json", "fronthaul.pcap",
+                                 "pool.yaml",       rig::kFirstUppersFile};
 constexpr std::array kFoldersByNode = {"history", "facts", "outside", "node-keys"};
 // What shows that a configured folder has been put to use.
-constexpr std::array kTraces = {"history",         "facts",       "spool",    "pool-map.json",
-                                "pool-turns.json", "joined.json", "etcd.yaml"};
+constexpr std::array kTraces = {"history",       "facts",           "spool",
+                                "pool-map.json", "pool-turns.json", "pool-config.json",
+                                "applied.json",  "joined.json",     "etcd.yaml"};
 
 bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)); }
 

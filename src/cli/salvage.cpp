@@ -1,4 +1,5 @@
 #include "daemon/salvage.h"
+#include "daemon/applied.h"
 
 #include <fmt/core.h>
 
@@ -29,8 +30,10 @@ void add_salvage(CLI::App& app, ExitStatus& status) {
   command->callback([options, &status] {
     daemon::NodeOptions& heir = options->heir;
     heir.node = NodeId::server(options->index);
+    config::Deployment deployment = config::read_deployment(heir.folder);
+    daemon::take_applied(deployment, heir.folder);
     const daemon::Salvage result =
-        daemon::salvage(options->from, heir, config::read_deployment(heir.folder).settings,
+        daemon::salvage(options->from, heir, deployment.settings,
                         live::read_address_book(heir.folder / daemon::kAddressBookFile).epoch);
     for (const std::string& trouble : result.troubles) fmt::print(stderr, "ranpool: {}\n", trouble);
     fmt::print("Copied {} blocks into {}.\n", result.blocks, daemon::spool_folder(heir).string());

@@ -8,7 +8,10 @@
 namespace ranpool::config {
 
 Deployment read_deployment(const std::filesystem::path& folder) {
-  const std::filesystem::path file = folder / kDeploymentFile;
+  return read_deployment_file(folder / kDeploymentFile);
+}
+
+Deployment read_deployment_file(const std::filesystem::path& file) {
   Deployment deployment;
   std::vector<std::string> names;
   deployment_keys(deployment, form::lister(names));
@@ -18,7 +21,7 @@ Deployment read_deployment(const std::filesystem::path& folder) {
   protocol::Settings& settings = deployment.settings;
   settings.uppers = 0;
   deployment_keys(deployment, form::reader(values));
-  complete(values, folder, deployment, {});
+  complete(values, file.parent_path(), deployment, {});
   check_sizes(deployment, values);
   check_timing(settings, values);
   if (!settings.site_weights.empty() && std::ssize(settings.site_weights) != settings.sites) {

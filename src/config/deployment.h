@@ -43,6 +43,8 @@ struct Deployment {
 
 /// Reads and checks FOLDER/pool.yaml. Throws InputError.
 Deployment read_deployment(const std::filesystem::path& folder);
+/// The same of a file with any name.
+Deployment read_deployment_file(const std::filesystem::path& file);
 /// YAML with every key spelt out, which reads back the same.
 std::string deployment_yaml(const Deployment& deployment);
 

@@ -14,7 +14,7 @@ void pool_keys(D& s, const Key& key) {
   using namespace form;
   auto& pool = s.settings;
   key("duration_s", s.duration, Or<Number>{"forever", {0.0005, kLongestSeconds, kSeconds}, kNever});
-  key("sites", pool.sites, Whole{1, 10'000});
+  key("sites", pool.sites, Whole{1, protocol::Settings::kMaxSites});
   key("carriers_per_site", pool.carriers_per_site, Whole{1, protocol::Settings::kMaxCarriersPerSite});
   key("cells", s.inventory, Cells{});
   for (const ColumnFacts& column : kColumns) key(heading_key(column), s.inventory, CellsGuide{});
@@ -35,11 +35,11 @@ void pool_keys(D& s, const Key& key) {
   key("harq.soft_state_ms", pool.soft_state_lasts, Number{10, 1000, 1000 * kMicros});
   key("downlink.lead_slots", pool.downlink_lead_slots, Whole{1, 16});
   key("downlink.advance_us", pool.downlink_advance, Number{50, 4000, kMicros});
-  key("pool.servers", pool.servers, Whole{1, 2000});
+  key("pool.servers", pool.servers, Whole{1, protocol::Settings::kMaxServers});
   key("pool.cores_per_server", pool.cores_per_server, Whole{1, 512});
   key("pool.shards", s.shards, Or<Whole>{"auto", {1, protocol::Settings::kMaxShards}});
   key("pool.domains", pool.domains, Or<Whole>{"hosts", {2, 2000}});
-  key("pool.uppers", pool.uppers, Or<Whole>{"auto", {1, 1000}});
+  key("pool.uppers", pool.uppers, Or<Whole>{"auto", {1, protocol::Settings::kMaxUppers}});
   key("pool.policy", pool.policy, Choice{"pooled", "dedicated", "fifo"});
   key("pool.port_gbps", pool.port_gbps, kGbps);
   key("pool.silence_us", pool.silence, Number{10, 1'000'000, kMicros});

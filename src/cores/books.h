@@ -42,6 +42,7 @@ struct Accounts {
 
   SlotRing<Page> pages;
   std::deque<SlotRing<Exchange>> exchanges;    ///< `ours` by server, and `theirs` by failure domain
+  std::atomic<int> domains = 0;                ///< above the highest that has had any `theirs`
   alignas(64) std::atomic<Nanos> backlog = 0;  ///< what slots that are over have really left undone
 };
 

@@ -198,13 +198,16 @@ void Ledger::expect(Slot slot, const Block& block, Nanos jobs) {
   in.expected.add(slot, block.work);
   in.packets.add(slot, block.packets);
   if (block.partner.server < 0 || jobs == 0) return;
+  for (int known = accounts_.domains; known <= block.partner.domain;)
+    accounts_.domains.compare_exchange_weak(known, block.partner.domain + 1);
   SlotCounter& theirs = accounts_.exchanges[block.partner.domain][slot].theirs;
   theirs.add(slot, jobs);
   if (jobs > 0) return in.theirs.raise(slot, theirs.get(slot));
   // Again after it is lowered, for any that another shard raised meanwhile.
   const auto largest = [&] {
     Nanos most = 0;
-    for (const auto& with : accounts_.exchanges) most = std::max(most, with[slot].theirs.get(slot));
+    for (int domain = accounts_.domains; domain-- > 0;)
+      most = std::max(most, accounts_.exchanges[domain][slot].theirs.get(slot));
     return most;
   };
   in.theirs.set(slot, largest());

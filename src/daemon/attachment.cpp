@@ -39,6 +39,10 @@ Attachment::Attachment(const NodeOptions& options, const config::Deployment& dep
               deployment.transport == config::Transport::kUdp ? deployment.priority : 0) {
   check_transport(options, deployment, book);
   if (!options.supervised) {
+    routes_.make_room(NodeKind::kServer, protocol::Settings::kMaxServers);
+    routes_.make_room(NodeKind::kUpper, protocol::Settings::kMaxUppers);
+    if (options.node.kind() != NodeKind::kSite)
+      routes_.make_room(NodeKind::kSite, protocol::Settings::kMaxSites);
     for (const live::Address& address : listening_addresses(book, options.node)) {
       std::ranges::move(live::Socket::for_shards(address, queues_of(deployment.settings, options.node)),
                         std::back_inserter(sockets_));
@@ -86,7 +90,8 @@ live::PathProbe::Options Attachment::probe_options() const {
           .multicast = book_->multicast.has_value(),
           .interval =
               std::max(live::kWallSecond / 10, static_cast<live::WallNanos>(air_nanos * book_->time_scale)),
-          .settings = protocol::values_to_compare(settings)};
+          .settings = protocol::values_to_compare(settings),
+          .room = protocol::Settings::kMaxSites};
 }
 
 ops::NetworkWatch::Subject Attachment::to_watch() {

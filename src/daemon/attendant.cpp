@@ -27,15 +27,17 @@ std::vector<ops::WatchedCarrier> carriers_of(const config::Deployment& deploymen
   const protocol::Settings& settings = deployment.settings;
   const double ticks_a_second = static_cast<double>(slot_at(millis(1000))) / settings.time_scale;
   std::vector<ops::WatchedCarrier> carriers;
-  CarrierId next = node.kind() == NodeKind::kSite ? node.index() * settings.carriers_per_site : 0;
-  for (const node::CarrierCounters& counters : memory.carrier_counters(node)) {
-    const CarrierId id = next++;
+  const bool is_site = node.kind() == NodeKind::kSite;
+  if (!is_site && node.kind() != NodeKind::kUpper) return carriers;
+  const auto counters = memory.carrier_counters(node);
+  const CarrierId end = (is_site ? node.index() + 1 : settings.sites) * settings.carriers_per_site;
+  for (CarrierId id = is_site ? end - settings.carriers_per_site : 0; id < end; ++id) {
     const protocol::Carrier its = settings.carrier(id);
     if (its.prbs == 0) continue;
     const auto prbs = [&](Direction way) {
       return ticks_a_second * its.prbs_per_tick() * settings.slot_share(its, way);
     };
-    carriers.push_back({&counters,
+    carriers.push_back({&counters(id),
                         deployment.site_name(settings.site_of_carrier(id)),
                         deployment.cell_name(id),
                         {prbs(Direction::kUplink), prbs(Direction::kDownlink)}});
@@ -109,11 +111,26 @@ membership::FollowerThread Attendant::follow_map() {
     welcome(roster);
     publish_spares(roster);
   };
+  process.take_configuration = std::bind_front(&Attendant::take_configuration, this);
   process.spares = never_joined(process_.book);
   if (process_.nodes.front().kind() == NodeKind::kUpper) process.turns = &process_.turns;
   for (auto& [id, counters, folder] : process.nodes) folder = process_.folder_ids.at(id);
   const protocol::Settings& settings = process_.deployment.settings;
   return {settings, membership::open_stores(process_.options.folder, settings), std::move(process)};
+}
+
+const protocol::Settings& Attendant::take_configuration(std::uint32_t version, const std::stop_token& stop) {
+  const protocol::Settings& settings = process_.editions.take(version, stop);
+  if (monitor_.metrics() != nullptr)
+    monitor_.metrics()->set_carriers(watch(process_.editions.newest(), process_.memory, process_.nodes));
+  try {
+    int shard = 0;
+    for (live::Socket& socket : process_.network.group_sockets)
+      socket.add_groups(process_.routes.groups_with(process_.nodes.front(), shard++, settings.servers));
+  } catch (const std::system_error& error) {
+    monitor_.log(spdlog::level::err, fmt::format("{}. Mend that, and restart it", error.what()));
+  }
+  return settings;
 }
 
 void Attendant::welcome(const membership::Roster& roster) {

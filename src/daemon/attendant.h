@@ -2,6 +2,7 @@
 
 #include "daemon/archivist.h"
 #include "daemon/dealing.h"
+#include "daemon/editions.h"
 #include "daemon/joined.h"
 #include "daemon/map_following.h"
 #include "daemon/state_file.h"
@@ -41,6 +42,7 @@ class Attendant {
     node::Turns& turns;
     const std::map<NodeId, node::FolderId>& folder_ids;
     live::News& news;
+    Editions& editions;
   };
 
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
@@ -63,6 +65,7 @@ class Attendant {
  private:
   Archivist::Limits history_limits() const;
   membership::FollowerThread follow_map();
+  const protocol::Settings& take_configuration(std::uint32_t version, const std::stop_token& stop);
   void welcome(const membership::Roster& roster);
   void publish_spares(const membership::Roster& roster) const;
   void tell_of_start();

@@ -42,12 +42,18 @@ void add_joined(live::AddressBook& book, const fs::path& folder, const protocol:
       if (roster.addresses().contains(spare)) book.nodes[spare] = roster.addresses().at(spare);
     }
   };
-  if (fs::exists(folder / kJoinedFile)) add(read_joined(folder / kJoinedFile, settings));
+  // The map, and a node that shares the folder, may have a later configuration.
+  using protocol::Settings;
+  const Settings largest{.epoch = settings.epoch,
+                         .sites = Settings::kMaxSites,
+                         .servers = Settings::kMaxServers,
+                         .uppers = Settings::kMaxUppers};
+  if (fs::exists(folder / kJoinedFile)) add(read_joined(folder / kJoinedFile, largest));
   const bool has_address = book.nodes.contains(self);
   if (has_address && (std::ranges::count(book.spares, self) == 0 || is_likely(book.nodes.at(self)))) return;
   try {
     const auto store = membership::open_store(folder);
-    add(roster_of(*store, store->read({}), settings));
+    add(roster_of(*store, store->read({}), largest));
   } catch (const std::runtime_error&) {
     if (!has_address) throw;
   }

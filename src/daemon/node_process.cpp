@@ -72,6 +72,13 @@ NodeProcess::NodeProcess(const Role& role)
     disk_.reset(new live::FileDisk(std::move(*disk)));
   }
   keep_folder_ids();
+  // Anyone can name a site in an envelope, and must not make the node derive keys by that.
+  if (keys_.added) {
+    keys_.added = [this, of_any = keys_.added](int site) {
+      const protocol::Edition* edition = known_map_.edition();
+      return edition != nullptr && site < edition->exact.sites ? of_any(site) : std::nullopt;
+    };
+  }
   // So that top and perf tell the nodes apart.
   if (options_.stop == nullptr) prctl(PR_SET_NAME, ("ranpool-" + options_.node.kind_name()).c_str());
 }
@@ -102,6 +109,7 @@ live::Environment NodeProcess::environment() {
   if (options_.supervised) {
     const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
     process.keys = read_keys(files, nodes_, deployment_.settings.sites);
+    process.keys.added = {};
   }
   return process;
 }
@@ -123,7 +131,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
          &recorders_.emplace_back(memory_.ring(node), life), &counters,
          [this, node](node::Host& host) { return role_.make_node(node, host, memory_.surviving(node)); },
          &senders_});
-    all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
+    all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.duty(of); };
     all.back().known_map = &known_map_;
     all.back().disk = disk_.get();
     all.back().turns = &turns_;
@@ -233,7 +241,7 @@ void NodeProcess::run_by_hand(const Runtime& runtime) {
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
                        state_, spool_claim_.trouble, attachment_->to_watch(), attachment_->routes(),
-                       known_map_, turns_, folder_ids_, news_});
+                       known_map_, turns_, folder_ids_, news_, editions_});
   bool is_replaced = false;
   {
     const live::Timebase timebase = wait_for_start(runtime);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "daemon/applied.h"
 #include "daemon/attachment.h"
 #include "daemon/folder.h"
 #include "daemon/joined.h"
@@ -125,6 +126,7 @@ void require_one_domain(const live::AddressBook& book, const protocol::Settings&
 live::AddressBook read_book(const NodeOptions& options, config::Deployment& deployment, bool is_dry_run) {
   const fs::path file = options.folder / kAddressBookFile;
   live::AddressBook book = live::read_address_book(file);
+  add_spares(book, deployment.settings);
   const std::vector<NodeId> nodes = all_nodes(deployment.settings);
   if (!std::ranges::binary_search(nodes, options.node)) {
     throw InputError("the pool has no " + options.node.name());
@@ -152,6 +154,7 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   deployment.settings.uplink_copies = book.uplink_copies();
   deployment.settings.time_scale = book.time_scale;
   if (options.supervised) return book;
+  deployment.settings.may_grow = true;
   // Before any have joined, since all nodes must agree on it.
   take_from_book(deployment.settings, book, read_dealing(options.folder, book.epoch));
   // A start does not wait for the map. It ends if the map then shows that the node has moved.

@@ -6,6 +6,7 @@
 #include "daemon/spool_folder.h"
 #include "daemon/state/node_memory.h"
 #include "node/node.h"
+#include "protocol/edition.h"
 
 namespace ranpool::daemon {
 
@@ -40,6 +41,7 @@ class Role {
 
   const NodeOptions& options;
   config::Deployment& deployment;
+  protocol::TellProgram tell;  ///< empty if the program keeps the sites and carriers of its start
 };
 
 }  // namespace ranpool::daemon

@@ -40,7 +40,7 @@ struct NodeSetup {
   std::function<node::Host&(int)> part = {};
   std::function<void()> hurry = {};
   /// A site's own, or all of the pool's.
-  std::span<node::CarrierCounters> carriers = {};
+  std::function<node::CarrierCounters&(CarrierId)> carriers = {};
 };
 
 /// A node with its own clock, history and counters. Times in and out are the timebase's. Only the thread that
@@ -102,7 +102,7 @@ class HostedNode final : public node::Host {
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }
   node::CarrierCounters* carrier_counters(CarrierId carrier) override {
-    return setup_.carriers.empty() ? nullptr : &setup_.carriers[carrier % setup_.carriers.size()];
+    return setup_.carriers ? &setup_.carriers(carrier) : nullptr;
   }
   node::Duty& duty(NodeId node) override { return setup_.duty(node); }
   node::KnownMap& known_map() override { return *setup_.known_map; }

@@ -31,17 +31,19 @@ PathProbe::PathProbe(Port& port, Options options, const node::Keyring& keys, nod
       options_(std::move(options)),
       sealer_(keys),
       counters_(&counters),
-      peers_(options_.peers.size()),
+      peers_(options_.peers.size() + options_.room),
+      count_(options_.peers.size()),
       settings_(options_.settings.size() * sizeof(std::uint32_t)),
       memory_(options_.full_bytes + parts_of(options_.full_bytes) * kPartBytes + 2 * kSmallBytes +
               settings_.size()) {
+  for (std::size_t index = 0; index < count_; ++index) peers_[index].id = options_.peers[index];
   WireWriter writer(settings_.data());
   for (const std::uint32_t value : options_.settings) writer.put(value);
   rest_.reserve(kLongestBurst);
 }
 
 std::span<const Received> PathProbe::receive() {
-  if (const WallNanos now = monotonic_now(); now >= next_round_ && !peers_.empty()) {
+  if (const WallNanos now = monotonic_now(); now >= next_round_ && count_ > 0) {
     next_round_ = now + options_.interval;
     send_round();
   }
@@ -56,8 +58,8 @@ std::span<const Received> PathProbe::receive() {
 
 void PathProbe::send_round() {
   // Processes start at different peers, so that each host is soon visited by some.
-  const std::size_t index = (rounds_++ / kRounds + options_.self.index()) % peers_.size();
-  const NodeId peer = options_.peers[index];
+  const std::size_t index = (rounds_++ / kRounds + options_.self.index()) % count_;
+  const NodeId peer = peers_[index].id;
   const bool to_server = peer.kind() == NodeKind::kServer;
   const node::Envelope envelope{
       .from = options_.self, .to = peer, .shard = to_server ? options_.server_queue : std::uint8_t{0}};
@@ -72,7 +74,7 @@ void PathProbe::send_round() {
     send_probe(Kind::kPart, envelope, faults, next_bytes(kPartBytes));
   if (options_.multicast && to_server && options_.self.kind() != NodeKind::kServer) {
     // Servers come first among the peers.
-    const NodeId next = options_.peers[(index + 1) % peers_.size()];
+    const NodeId next = peers_[(index + 1) % count_].id;
     node::Envelope to_pair = envelope;
     to_pair.also_to = next.kind() == NodeKind::kServer ? next : options_.peers.front();
     send_probe(Kind::kGroup, to_pair, faults, next_bytes(kSmallBytes));
@@ -94,12 +96,20 @@ void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8
   counters_->add_shared(node::Counter::probes_out, 1);
 }
 
+PathProbe::Peer* PathProbe::find(NodeId id) {
+  const std::span known(peers_.data(), count_);
+  if (const auto found = std::ranges::find(known, id, &Peer::id); found != known.end()) return &*found;
+  if (known.size() == peers_.size()) return nullptr;
+  peers_[known.size()].id = id;
+  return &peers_[count_++];
+}
+
 bool PathProbe::take(Bytes datagram) {
   const std::optional<node::Envelope> envelope = sealer_.open(datagram);
   if (!envelope) return false;
-  const auto found = std::ranges::lower_bound(options_.peers, envelope->from);
-  if (envelope->to != options_.self || found == options_.peers.end() || *found != envelope->from) return true;
-  Peer& peer = peers_[found - options_.peers.begin()];
+  Peer* found = envelope->to == options_.self ? find(envelope->from) : nullptr;
+  if (found == nullptr) return true;
+  Peer& peer = *found;
   const Bytes payload = node::messages_of(datagram).subspan(kHeaderBytes);
   ++heard_;
   peer.heard_in = rounds_.load();
@@ -148,11 +158,11 @@ std::optional<PathProbe::Stranger> PathProbe::take_stranger() {
 
 std::vector<PathProbe::Path> PathProbe::faulty_paths() const {
   // A peer may have more to visit than we have, and less of the link to do it with.
-  const std::int64_t lately = kRounds * (8 * std::ssize(peers_) + 32);
+  const std::span known(peers_.data(), count_);
+  const std::int64_t lately = kRounds * (8 * std::ssize(known) + 32);
   std::vector<Path> paths;
-  for (std::size_t index = 0; index < peers_.size(); ++index) {
-    const Peer& peer = peers_[index];
-    const Path path{options_.peers[index], peer.faults(), peer.told};
+  for (const Peer& peer : known) {
+    const Path path{peer.id, peer.faults(), peer.told};
     if ((path.from | path.to) != 0 && rounds_ - peer.heard_in <= lately) paths.push_back(path);
   }
   return paths;

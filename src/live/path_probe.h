@@ -35,6 +35,8 @@ class PathProbe final : public Port {
     /// Between rounds.
     WallNanos interval = 0;
     std::vector<std::uint32_t> settings = {};
+    /// For so many more peers, which were added to the pool later, and show themselves by their probes.
+    std::size_t room = 0;
   };
 
   enum Fault : std::uint8_t { kNarrow = 1, kNoMulticast = 2, kCongested = 4 };
@@ -70,6 +72,7 @@ class PathProbe final : public Port {
  private:
   enum class Kind : std::uint8_t { kLast, kFull, kGroup, kPart };
   struct Peer {
+    NodeId id;
     /// Rounds without the full probe, in which all parts came, and in which they did not.
     std::atomic<int> since_full = 0;
     std::atomic<int> congested = 0;
@@ -87,6 +90,8 @@ class PathProbe final : public Port {
     }
   };
 
+  /// Null if it is new, and there is no room.
+  Peer* find(NodeId id);
   void send_round();
   void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory);
   /// False if it is no probe.
@@ -99,6 +104,7 @@ class PathProbe final : public Port {
   node::Sealer sealer_;
   node::Counters* counters_;
   std::vector<Peer> peers_;
+  std::atomic<std::size_t> count_;      ///< of those that are in use
   std::vector<std::uint8_t> settings_;  ///< as on the wire
   std::vector<std::uint8_t> memory_;
   std::vector<Received> rest_;

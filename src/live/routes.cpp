@@ -36,7 +36,9 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
   for (const NodeId spare : joining) all.emplace(spare, kNowhere);
   std::array<std::size_t, 4> counts{};
   for (const auto& [id, destination] : all) counts.at(static_cast<std::size_t>(id.kind())) = id.index() + 1;
+  servers_ = static_cast<int>(counts[static_cast<std::size_t>(NodeKind::kServer)]);
   for (std::size_t kind = 0; kind < counts.size(); ++kind) {
+    room_.at(kind).first = static_cast<int>(counts.at(kind));
     by_kind_.at(kind) = std::vector<std::atomic<Destination>>(counts.at(kind));
     for (auto& destination : by_kind_.at(kind)) destination = kNowhere;
   }
@@ -54,6 +56,24 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
   for (const auto& [node, name] : book.names) reserve(node);
 }
 
+void Routes::make_room(NodeKind kind, int count) {
+  auto& listed = by_kind_.at(static_cast<std::size_t>(kind));
+  room_.at(static_cast<std::size_t>(kind)).second = static_cast<Destination>(addresses_.size());
+  addresses_.resize(addresses_.size() + 2 * (count - listed.size()));
+  std::vector<std::atomic<Destination>> all(count);
+  for (int index = 0; index < count; ++index) all[index] = direct({kind, index});
+  listed = std::move(all);
+}
+
+Routes::Destination Routes::reserved_for(NodeId node) const {
+  if (const auto found = reserved_.find(node); found != reserved_.end()) return found->second;
+  const auto kind = static_cast<std::size_t>(node.kind());
+  const auto [first, entry] = room_.at(kind);
+  return node.index() >= first && node.index() < std::ssize(by_kind_.at(kind))
+             ? entry + 2 * (node.index() - first)
+             : kNowhere;
+}
+
 Routes::Entry Routes::entry_for(Address address, NodeKind kind) const {
   const bool is_server = kind == NodeKind::kServer;
   return {address.native(), gets_bundles_ && (bundles_to_servers_ || !is_server) && address.is_loopback(),
@@ -63,11 +83,10 @@ Routes::Entry Routes::entry_for(Address address, NodeKind kind) const {
 void Routes::join(NodeId spare, Address address) {
   static std::mutex joining;
   const std::scoped_lock lock(joining);
-  const auto reserved = reserved_.find(spare);
+  const Destination reserved = reserved_for(spare);
   const Destination last = direct(spare);
-  if (reserved == reserved_.end() || (last != kNowhere && Address::of(addresses_[last].native) == address))
-    return;
-  const Destination next = last == reserved->second ? last + 1 : reserved->second;
+  if (reserved == kNowhere || (last != kNowhere && Address::of(addresses_[last].native) == address)) return;
+  const Destination next = last == reserved ? last + 1 : reserved;
   addresses_[next] = entry_for(address, spare.kind());
   by_kind_[static_cast<std::size_t>(spare.kind())][spare.index()].store(next, std::memory_order_release);
 }
@@ -81,9 +100,9 @@ std::optional<Address> Routes::group_of(const node::Envelope& envelope) const {
                  static_cast<std::uint16_t>(multicast_->port + envelope.shard)};
 }
 
-std::vector<Address> Routes::groups_with(NodeId server, int shard) const {
+std::vector<Address> Routes::groups_with(NodeId server, int shard, int servers) const {
   std::vector<Address> groups;
-  for (int other = 0; other < std::ssize(by_kind_[static_cast<std::size_t>(NodeKind::kServer)]); ++other) {
+  for (int other = 0; other < std::max(servers_, servers); ++other) {
     const node::Envelope envelope{
         .to = server, .also_to = NodeId::server(other), .shard = static_cast<std::uint8_t>(shard)};
     if (const auto group = group_of(envelope)) groups.push_back(*group);

@@ -20,6 +20,9 @@ class Routes {
   /// than any of the routes takes.
   Routes(const AddressBook& book, NodeId self, std::size_t mtu = UINT16_MAX, int dscp = 0);
 
+  /// Lets all nodes of that kind below `count` join. Before anything sends.
+  void make_room(NodeKind kind, int count);
+
   /// Gives an address to a spare, or to a node that the book lists by name. From any threads, while others
   /// send.
   void join(NodeId spare, Address address);
@@ -29,8 +32,8 @@ class Routes {
   /// Where the network has multicast and the datagram is for two servers, it goes here instead. Each pair has
   /// a group, and each shard a port.
   std::optional<Address> group_of(const node::Envelope& envelope) const;
-  /// Those of every pair that this server is in.
-  std::vector<Address> groups_with(NodeId server, int shard) const;
+  /// Those of every pair that this server is in, with the book's servers and all below `servers`.
+  std::vector<Address> groups_with(NodeId server, int shard, int servers = 0) const;
   Destination direct(NodeId node) const {
     const auto& of_kind = by_kind_[static_cast<std::size_t>(node.kind())];
     return static_cast<std::size_t>(node.index()) < of_kind.size()
@@ -55,6 +58,7 @@ class Routes {
     bool has_shards;
   };
 
+  Destination reserved_for(NodeId node) const;
   Entry entry_for(Address address, NodeKind kind) const;
 
   std::vector<Entry> addresses_;
@@ -62,6 +66,9 @@ class Routes {
   /// The first of two entries for each node that may join or move, so that none is written while it is in
   /// use.
   std::map<NodeId, Destination> reserved_;
+  /// By kind: the first node that the book lacks, and its first entry. Those of the later ones follow.
+  std::array<std::pair<int, Destination>, 4> room_{};
+  int servers_ = 0;  ///< in the book
   bool bundles_to_servers_;
   Destination switch_ = kNowhere;
   std::optional<Address> multicast_;

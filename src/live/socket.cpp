@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <mutex>
 #include <system_error>
 
 #include "live/bundle.h"
@@ -39,6 +40,12 @@ void set_option(int socket, int name, int value, int level = SOL_SOCKET) {
 int index_of_interface_with(Address address) {
   const std::optional<Interface> interface = Interface::with(address);
   return interface ? static_cast<int>(if_nametoindex(interface->name().c_str())) : 0;
+}
+
+// For all sockets, so that they can be moved.
+std::mutex& groups_lock() {
+  static std::mutex lock;
+  return lock;
 }
 
 }  // namespace
@@ -104,24 +111,35 @@ Socket Socket::for_groups(std::span<const Address> groups, Address own) {
   return socket;
 }
 
+int Socket::change_membership(int how, Address group, int interface) const {
+  const ip_mreqn request{group.native().sin_addr, own_.native().sin_addr, interface};
+  return setsockopt(number(), IPPROTO_IP, how, &request, sizeof request);
+}
+
+void Socket::join_group(Address group, int interface) const {
+  // An earlier try may have got this far.
+  if (change_membership(IP_ADD_MEMBERSHIP, group, interface) == 0 || errno == EADDRINUSE) return;
+  throw std::system_error(
+      errno, std::generic_category(),
+      fmt::format("cannot join {} multicast groups (see net.ipv4.igmp_max_memberships)", groups_.size()));
+}
+
 void Socket::join_groups(int interface) {
-  const auto change = [&](int how, const Address& group, int index) {
-    const ip_mreqn request{group.native().sin_addr, own_.native().sin_addr, index};
-    return setsockopt(number(), IPPROTO_IP, how, &request, sizeof request);
-  };
   // Dead ones still count against the socket's limit.
-  for (const Address& group : groups_) change(IP_DROP_MEMBERSHIP, group, interface_);
-  for (const Address& group : groups_) {
-    // An earlier try may have got this far.
-    if (change(IP_ADD_MEMBERSHIP, group, interface) == 0 || errno == EADDRINUSE) continue;
-    throw std::system_error(
-        errno, std::generic_category(),
-        fmt::format("cannot join {} multicast groups (see net.ipv4.igmp_max_memberships)", groups_.size()));
-  }
+  for (const Address& group : groups_) change_membership(IP_DROP_MEMBERSHIP, group, interface_);
+  for (const Address& group : groups_) join_group(group, interface);
   interface_ = interface;
 }
 
+void Socket::add_groups(std::span<const Address> groups) {
+  const std::scoped_lock lock(groups_lock());
+  for (const Address& group : groups) {
+    if (std::ranges::count(groups_, group) == 0) join_group(groups_.emplace_back(group), interface_);
+  }
+}
+
 bool Socket::follow_interface() {
+  const std::scoped_lock lock(groups_lock());
   const int interface = groups_.empty() ? 0 : index_of_interface_with(own_);
   if (interface == 0 || interface == interface_) return false;
   join_groups(interface);

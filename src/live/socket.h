@@ -48,8 +48,10 @@ class Socket {
   static Socket for_groups(std::span<const Address> groups, Address own);
 
   /// A membership dies with its interface. This joins again if another one has the address by now, and
-  /// returns whether it did. One thread at a time calls it. Throws std::system_error.
+  /// returns whether it did. Throws std::system_error.
   bool follow_interface();
+  /// Joins those that it lacks. Throws std::system_error.
+  void add_groups(std::span<const Address> groups);
 
   int number() const { return descriptor_.number(); }
   Address address() const;
@@ -71,6 +73,8 @@ class Socket {
 
  private:
   Socket(Address address, bool shares_address);
+  int change_membership(int how, Address group, int interface) const;
+  void join_group(Address group, int interface) const;
   void join_groups(int interface);
 
   Descriptor descriptor_;

@@ -75,6 +75,7 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
   };
   try {
     MapStore::Stored stored = store_->read(stop);
+    follow_configuration(stored, stop);
     Roster roster = roster_of(*store_, stored, *settings_);
     roster.leave_out(process_.spares);
     if (obeyed_ && roster.version() <= obeyed_->version() && roster.members() != obeyed_->members()) {
@@ -94,6 +95,21 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
   } catch (const std::exception& error) {
     return stop.stop_requested() ? std::nullopt : give_up(Trouble::kUnreadable, error.what());
   }
+}
+
+void Follower::follow_configuration(const MapStore::Stored& map, const std::stop_token& stop) {
+  const std::uint32_t named = configuration_named(map, settings_->epoch);
+  if (named <= settings_->version || !process_.take_configuration) return;
+  const Roster before(*settings_);
+  settings_ = &process_.take_configuration(named, stop);
+  keeper_.set_settings(*settings_);
+  followed_ = followed_by(*settings_, process_.nodes);
+  for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite, NodeKind::kUpper}) {
+    for (int index = before.count(kind); index < Roster(*settings_).count(kind); ++index)
+      process_.spares.emplace_back(kind, index);
+  }
+  // The map's version need not have moved, and must not seem to have gone back.
+  if (obeyed_) obeyed_->leave_out(process_.spares);
 }
 
 void Follower::stop_retired() {
@@ -120,7 +136,8 @@ void Follower::obey(const Roster& roster) {
     if (state == State::kDraining && std::ranges::count(process_.nodes, node, &Hosted::id) == 0)
       process_.duty(node).renew();
     // Other nodes are left alone, since a scenario's event may have ordered them out.
-    if (changed || !obeyed_) process_.duty(node).set_leaving(state != State::kIn);
+    if (changed || !obeyed_ || node.index() >= obeyed_->count(node.kind()))
+      process_.duty(node).set_leaving(state != State::kIn);
     if (changed && changes++ == 0) news = fmt::format("{} is {}", node.name(), name_of(state));
   }
   obeyed_ = roster;

@@ -32,6 +32,9 @@ class Follower {
     std::vector<NodeId> spares = {};
     /// An upper node's.
     node::Turns* turns = nullptr;
+    /// Gives the nodes that version of the configuration or a later one, whose settings outlive the follower.
+    std::function<const protocol::Settings&(std::uint32_t version, const std::stop_token&)>
+        take_configuration = {};
   };
 
   /// `settings`, the known map and the turns outlive it.
@@ -46,6 +49,7 @@ class Follower {
   enum class Trouble : std::uint8_t { kNone, kUnreadable, kGoneBack };
 
   std::optional<MapStore::Stored> follow_map(const std::stop_token& stop);
+  void follow_configuration(const MapStore::Stored& map, const std::stop_token& stop);
   void keep_turns(bool has_map, const std::stop_token& stop);
   void enter_folder(const std::stop_token& stop);
   void stop_retired();

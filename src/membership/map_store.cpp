@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "base/error.h"
+#include "membership/document.h"
 #include "membership/etcd_store.h"
 #include "membership/file_store.h"
 
@@ -51,6 +52,20 @@ std::unique_ptr<MapStore> open_turn_store(const std::filesystem::path& folder,
   // A key outlives its pool, and nobody need have written the map.
   config.key += "/turns/" + std::to_string(settings.epoch);
   return std::make_unique<EtcdStore>(std::move(config));
+}
+
+std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& folder) {
+  if (!has_etcd(folder)) return std::make_unique<FileStore>(folder / kConfigurationFile);
+  EtcdConfig config = read_etcd_config(folder / kEtcdFile);
+  config.key += "/config";
+  return std::make_unique<EtcdStore>(std::move(config));
+}
+
+std::uint32_t configuration_named(const MapStore::Stored& map, std::int64_t epoch) try {
+  if (!map.text || map.text->find("\"configuration\"") == std::string::npos) return 0;
+  return number(parse_document(*map.text, UINT32_MAX, {.epoch = epoch}), "configuration");
+} catch (const InputError&) {
+  return 0;
 }
 
 TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,

@@ -13,6 +13,7 @@ namespace ranpool::membership {
 
 inline constexpr const char* kMapFile = "pool-map.json";
 inline constexpr const char* kTurnsFile = "pool-turns.json";
+inline constexpr const char* kConfigurationFile = "pool-config.json";
 inline constexpr const char* kEtcdFile = "etcd.yaml";
 /// Several times what the largest pool needs.
 inline constexpr std::size_t kMaxMapBytes = std::size_t{4} << 20;
@@ -44,6 +45,8 @@ std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder);
 /// The same for the TurnBook. It is a key below the map's, or a file beside it.
 std::unique_ptr<MapStore> open_turn_store(const std::filesystem::path& folder,
                                           const protocol::Settings& settings);
+/// And for the Configuration.
+std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& folder);
 
 struct Stores {
   std::shared_ptr<MapStore> map;
@@ -57,6 +60,10 @@ inline Stores open_stores(const std::filesystem::path& folder, const protocol::S
 TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,
                       const protocol::Settings& settings);
 Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const protocol::Settings& settings);
+
+/// The version of the configuration that it takes to read the map. 0 also for one that is damaged, or another
+/// pool's.
+std::uint32_t configuration_named(const MapStore::Stored& map, std::int64_t epoch);
 
 /// Applies `change` to the newest map and stores it as the next version, from the start again whenever
 /// another writer comes first. Returns the map as it then stands. Writes nothing if nothing changes.

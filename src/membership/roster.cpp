@@ -41,6 +41,7 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
                                  settings.sites));
   }
   version_ = number(document, "version");
+  if (document.contains("configuration")) configuration_ = number(document, "configuration");
   if (!document["nodes"].is_object()) throw InputError("'nodes' must give nodes with their states");
   for (const auto& [name, value] : document["nodes"].items()) {
     const auto* state = std::ranges::find(kStateNames, value.is_string() ? value.get<std::string>() : "");
@@ -88,6 +89,9 @@ std::string Roster::json() const {
   Ordered document{{"format", kFormat},         {"version", version_}, {"servers", settings_->servers},
                    {"sites", settings_->sites}, {"nodes", nodes},      {"since", Ordered::object()}};
   if (settings_->epoch != 0) document["epoch_ns"] = settings_->epoch;
+  // Whoever reads it must know the nodes that its writer knows.
+  if (const std::uint32_t named = std::max(configuration_, settings_->version))
+    document["configuration"] = named;
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, version] : called_) document["called"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
@@ -214,8 +218,10 @@ NodeId Roster::node_named(std::string_view name) const {
     throw InputError(fmt::format("'{}' is not server-N, site-N or upper-N", name));
   }
   if (node->index() >= count(node->kind())) {
-    throw InputError(fmt::format("{} is beyond this pool, whose configuration has room for {}s 0 to {}", name,
-                                 node->kind_name(), count(node->kind()) - 1));
+    throw InputError(
+        fmt::format("{} is beyond this pool, whose configuration has room for {}s 0 to {}. `ranpool pool "
+                    "apply` makes more",
+                    name, node->kind_name(), count(node->kind()) - 1));
   }
   return *node;
 }

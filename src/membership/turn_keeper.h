@@ -16,6 +16,7 @@ class TurnKeeper {
   TurnKeeper(const protocol::Settings& settings, Stores stores)
       : settings_(&settings), stores_(std::move(stores)) {}
 
+  void set_settings(const protocol::Settings& settings) { settings_ = &settings; }
   /// Reads the turns, and grants all of the node's wishes with one write. `map` is as last read, if it has
   /// been.
   void serve(node::Turns& turns, const std::optional<Roster>& map, const std::stop_token& stop);

@@ -66,6 +66,11 @@ Keyring Keyring::bound_to(std::int64_t epoch) const {
   Keyring keys;
   if (pool) keys.pool = derive_key(*pool, label);
   for (const auto& [site, key] : sites) keys.sites[site] = derive_key(key, label);
+  if (!added) return keys;
+  keys.added = [unbound = added, label](int site) {
+    const std::optional<Key> key = unbound(site);
+    return key ? derive_key(*key, label) : key;
+  };
   return keys;
 }
 

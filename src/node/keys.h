@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -21,6 +22,8 @@ std::optional<Key> key_from_hex(std::string_view hex);
 struct Keyring {
   std::optional<Key> pool;
   std::map<int, Key> sites;
+  /// Of a site that has been added since, if the pool has it by now. From any thread.
+  std::function<std::optional<Key>(int site)> added = {};
 
   /// Every key of a network, as servers and upper nodes hold them.
   static Keyring derive(const Key& master, int site_count);

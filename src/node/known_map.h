@@ -11,6 +11,10 @@
 #include "base/ids.h"
 #include "node/turns.h"
 
+namespace ranpool::protocol {
+struct Edition;
+}
+
 namespace ranpool::node {
 
 /// Rises with each change of the pool map. 0 is the pool as it was configured.
@@ -56,6 +60,10 @@ class KnownMap {
     ++changes_;
   }
 
+  /// A later configuration than the process started with. It comes before any map or turn that rests on it.
+  void publish(const protocol::Edition& edition) { edition_ = &edition; }
+  const protocol::Edition* edition() const { return edition_; }
+
   /// Another folder has taken that one's place, by the map or by the word of a peer that has read it.
   void retire(NodeId node, FolderId folder) {
     const std::scoped_lock lock(lock_);
@@ -80,6 +88,7 @@ class KnownMap {
   Members members_;
   std::map<NodeId, std::vector<FolderId>> retired_;
   std::atomic<MapVersion> version_ = 0;
+  std::atomic<const protocol::Edition*> edition_ = nullptr;
   std::atomic<std::uint64_t> changes_ = 0;
 };
 

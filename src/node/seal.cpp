@@ -25,7 +25,9 @@ Gmac::Tag tag_of(Gmac& subkey, const Nonce& nonce, Bytes datagram) {
 // An office node has two subkeys for each site that it talks with, one each way, and one for each other
 // office node. A site has its own, its upper node's, and those of up to six servers. Too few would only cost
 // time.
-std::size_t subkeys_needed(const Keyring& keys) { return 64 + keys.sites.size() * (keys.pool ? 3 : 8); }
+std::size_t subkeys_needed(const Keyring& keys) {
+  return (keys.added ? 512 : 64) + keys.sites.size() * (keys.pool ? 3 : 8);
+}
 
 std::optional<Envelope> envelope_of_sealed(Bytes datagram) {
   if (datagram.size() < kEnvelopeBytes + kTagBytes) return std::nullopt;
@@ -35,13 +37,20 @@ std::optional<Envelope> envelope_of_sealed(Bytes datagram) {
 }  // namespace
 
 Sealer::Sealer(const Keyring& keys, std::shared_ptr<NonceSource> nonces)
-    : subkeys_(subkeys_needed(keys)), nonces_(std::move(nonces)) {
+    : added_(keys.added), subkeys_(subkeys_needed(keys)), nonces_(std::move(nonces)) {
   if (keys.pool) pool_ = std::make_unique<ParentKey>(*keys.pool);
   if (!keys.sites.empty()) sites_.resize(keys.sites.rbegin()->first + 1);
   for (const auto& [site, key] : keys.sites) sites_[site] = std::make_unique<ParentKey>(key);
 }
 
-ParentKey* Sealer::key_of(const Envelope& envelope) const {
+ParentKey* Sealer::key_of_added(int site) {
+  const std::optional<Key> key = added_ ? added_(site) : std::nullopt;
+  if (!key) return nullptr;
+  if (site >= std::ssize(sites_)) sites_.resize(site + 1);
+  return (sites_[site] = std::make_unique<ParentKey>(*key)).get();
+}
+
+ParentKey* Sealer::key_of(const Envelope& envelope) {
   // A site's key covers what it sends to the office, and what is sent to it alone. Otherwise it could sign as
   // a server, by naming its site as one receiver and its victim as the other.
   if (envelope.also_to.kind() == NodeKind::kSite ||
@@ -52,7 +61,7 @@ ParentKey* Sealer::key_of(const Envelope& envelope) const {
   for (const NodeId node : {envelope.from, envelope.to}) {
     if (node.kind() != NodeKind::kSite) continue;
     const auto site = static_cast<std::size_t>(node.index());
-    return site < sites_.size() ? sites_[site].get() : nullptr;
+    return site < sites_.size() && sites_[site] ? sites_[site].get() : key_of_added(node.index());
   }
   return pool_.get();
 }

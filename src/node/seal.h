@@ -12,7 +12,8 @@
 namespace ranpool::node {
 
 /// Writes and verifies the keyed check of datagrams: AES-128-GMAC over all that precedes the tag, under a
-/// subkey for the sender, its life and its salt. One thread at a time uses one, and no call allocates.
+/// subkey for the sender, its life and its salt. One thread at a time uses one. No call allocates, but the
+/// first for a site that has been added.
 class Sealer {
  public:
   /// Those that seal for one node should share `nonces`, though it is safe not to.
@@ -29,12 +30,14 @@ class Sealer {
   std::uint64_t derivations() const { return derivations_; }
 
  private:
-  ParentKey* key_of(const Envelope& envelope) const;
+  ParentKey* key_of(const Envelope& envelope);
+  ParentKey* key_of_added(int site);
   Nonce next_nonce();
   Gmac& derive(const SubkeyCache::Name& name);
 
   std::unique_ptr<ParentKey> pool_;
   std::vector<std::unique_ptr<ParentKey>> sites_;
+  decltype(Keyring::added) added_;
   SubkeyCache subkeys_;
   std::uint64_t derivations_ = 0;
   std::shared_ptr<NonceSource> nonces_;

@@ -124,6 +124,10 @@ class MetricsServer::Collector {
   explicit Collector(std::vector<Watched> nodes) : nodes_(std::move(nodes)) {}
 
   std::uint64_t scrapes() const { return scrapes_; }
+  void set_carriers(std::vector<Watched> nodes) {
+    const std::scoped_lock lock(mutex_);
+    with_carriers_ = std::move(nodes);
+  }
   void set_spares(std::vector<NodeId> spares) {
     const std::scoped_lock lock(mutex_);
     spares_ = std::move(spares);
@@ -150,7 +154,8 @@ class MetricsServer::Collector {
       }
     }
     families.push_back(latency(nodes_));
-    add_carrier_metrics(nodes_, families);
+    const std::scoped_lock lock(mutex_);
+    add_carrier_metrics(with_carriers_, families);
     families.push_back(memory());
     families.push_back(flags("ranpool_build_info", "1, with the program's release and protocol version"));
     for (const Watched& node : nodes_) {
@@ -159,7 +164,6 @@ class MetricsServer::Collector {
                               {"version", std::string(version())}});
     }
     families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
-    const std::scoped_lock lock(mutex_);
     for (const NodeId spare : spares_) raise(families.back(), {{"spare", spare.name()}});
     std::erase_if(families, [](const auto& family) { return family.metric.empty(); });
     return families;
@@ -168,6 +172,7 @@ class MetricsServer::Collector {
  private:
   std::vector<Watched> nodes_;
   mutable std::mutex mutex_;
+  std::vector<Watched> with_carriers_ = nodes_;
   std::vector<NodeId> spares_;
   mutable std::atomic<std::uint64_t> scrapes_ = 0;
 };
@@ -196,6 +201,10 @@ MetricsServer::~MetricsServer() = default;
 
 void MetricsServer::set_spares(std::vector<NodeId> spares) const {
   collector_->set_spares(std::move(spares));
+}
+
+void MetricsServer::set_carriers(std::vector<Watched> nodes) const {
+  collector_->set_carriers(std::move(nodes));
 }
 
 std::string_view version() { return RANPOOL_VERSION; }

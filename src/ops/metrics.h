@@ -27,6 +27,8 @@ class MetricsServer {
   live::Address address() const { return address_; }
   /// The first node of each process that the pool map does not expect to run. From any thread.
   void set_spares(std::vector<NodeId> spares) const;
+  /// Of the same nodes, after a change of the configuration. From any thread.
+  void set_carriers(std::vector<Watched> nodes) const;
   /// Returns when a scrape has begun since the call, or after this long.
   void wait_for_scrape(double seconds) const;
 

@@ -73,11 +73,25 @@ ClockCheck::ClockCheck(Context& context, bool may_serve_any)
   const std::size_t among = is_site_ ? std::min(peers_.size(), kLikelyServers) : peers_.size();
   const std::size_t count = std::min(kWitnesses, among);
   for (std::size_t index = 0; index < count; ++index) witnesses_.push_back({peers_[index * among / count]});
-  for (int site = 0; may_serve_any && site < context.settings.sites; ++site) {
-    if (context.settings.upper_of_site(site) != context.self.index()) peers_.push_back(NodeId::site(site));
+  if (may_serve_any) add_other_sites();
+}
+
+void ClockCheck::add_other_sites() {
+  for (int site = 0; site < context_.settings.sites; ++site) {
+    if (context_.settings.upper_of_site(site) != context_.self.index()) peers_.push_back(NodeId::site(site));
   }
   while (own_peers_ == 0 && witnesses_.size() < std::min(kWitnesses, peers_.size()))
     witnesses_.push_back({peers_[witnesses_.size()]});
+}
+
+void ClockCheck::grow(bool may_serve_any) {
+  peers_ = peers_of(context_.settings, context_.self);
+  own_peers_ = peers_.size();
+  for (const NodeId peer : peers_) {
+    if (witnesses_.size() < kWitnesses && std::ranges::count(witnesses_, peer, &Witness::id) == 0)
+      witnesses_.push_back({.id = peer, .rounds_silent = kRoundsUntilAbsent});
+  }
+  if (may_serve_any) add_other_sites();
 }
 
 bool ClockCheck::is_set() const { return AirClock::is_set(context_.now); }

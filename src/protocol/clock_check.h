@@ -34,6 +34,7 @@ class ClockCheck {
 
   /// An upper node that `may_serve_any` site asks the others too while its own are silent.
   explicit ClockCheck(Context& context, bool may_serve_any = false);
+  void grow(bool may_serve_any = false);
 
   /// Once a slot. Of a server's shards, only the first.
   void tick();
@@ -74,6 +75,7 @@ class ClockCheck {
   Slot period() const;
   template <typename Entry>
   void send(NodeId to, const Entry& entry);
+  void add_other_sites();
   void ask();
   void call_other_sites();
   void on_pong(const node::Datagram& datagram, const Pong& pong);

@@ -4,10 +4,21 @@
 #include "protocol/messages.h"
 
 namespace ranpool::protocol {
+namespace {
+
+bool has_node(const Settings& settings, NodeId node) {
+  return (node.kind() == NodeKind::kServer && node.index() < settings.servers) ||
+         (node.kind() == NodeKind::kSite && node.index() < settings.sites) ||
+         (node.kind() == NodeKind::kUpper && node.index() < settings.uppers);
+}
+
+}  // namespace
 
 Context::Context(const Settings& node_settings, NodeId node, node::Host& node_host, std::size_t arena_bytes,
                  std::size_t prefault_bytes, int server_shard)
-    : settings(node_settings),
+    : own_settings(node_settings.may_grow ? std::make_unique<Settings>(node_settings) : nullptr),
+      settings(own_settings ? *own_settings : node_settings),
+      job_settings(&node_settings),
       timing(settings),
       self(node),
       shard(static_cast<std::uint8_t>(node.kind() == NodeKind::kSite ? settings.shard_of_site(node.index())
@@ -19,6 +30,11 @@ Context::Context(const Settings& node_settings, NodeId node, node::Host& node_ho
       arena(arena_bytes, host.prefault() ? prefault_bytes : 0),
       incarnations(settings, self) {}
 
+void Context::adopt(const Settings& later) {
+  *own_settings = later;
+  incarnations.grow(settings, self);
+}
+
 Slice Context::keep(const node::Datagram& datagram, Bytes part) {
   if (datagram.memory != nullptr) return {part, *datagram.memory};
   Buffer copy = arena.copy_of(part);
@@ -29,13 +45,16 @@ Slice Context::keep(const node::Datagram& datagram, Bytes part) {
 
 bool Context::is_of_this_pool(const node::Envelope& envelope) const {
   const NodeId from = envelope.from;
-  const bool known = is_server(from) || (from.kind() == NodeKind::kSite && from.index() < settings.sites) ||
-                     (from.kind() == NodeKind::kUpper && from.index() < settings.uppers);
-  return known && from != self && envelope.fingerprint == fingerprint && is_plausible(slot_at(envelope.sent));
+  return has_node(settings, from) && from != self && envelope.fingerprint == fingerprint &&
+         is_plausible(slot_at(envelope.sent));
 }
 
 bool Context::accepts(const node::Datagram& datagram) {
   if (is_of_this_pool(datagram.envelope)) return incarnations.is_current(*this, datagram);
+  // It is of a later version of the configuration.
+  if (may_be_behind() && datagram.envelope.fingerprint == fingerprint &&
+      !has_node(settings, datagram.envelope.from))
+    return false;
   counters.add_mismatch({datagram.envelope.from, datagram.envelope.fingerprint});
   return false;
 }

@@ -2,6 +2,7 @@
 
 #include "base/arena.h"
 #include "node/node.h"
+#include "protocol/edition.h"
 #include "protocol/incarnations.h"
 #include "protocol/planted.h"
 #include "protocol/pool_map.h"
@@ -23,6 +24,16 @@ struct Context {
   bool is_server(NodeId node) const {
     return node.kind() == NodeKind::kServer && node.index() < settings.servers;
   }
+  /// Whether a peer may rightly name a node that this one does not know yet. Such a message is skipped, and
+  /// the rest of its datagram is read.
+  bool may_be_behind() const { return settings.may_grow; }
+  /// The process's configuration, if it is later than `settings`.
+  const Edition* later_edition() const {
+    const Edition* newest = settings.may_grow ? host.known_map().edition() : nullptr;
+    return newest != nullptr && newest->exact.version > settings.version ? newest : nullptr;
+  }
+  /// Changes `settings`. All that was sized by them must follow in the same turn.
+  void adopt(const Settings& later);
   /// Keeps a part of a datagram beyond the call that brought it. False if the arena is full.
   Slice keep(const node::Datagram& datagram, Bytes part);
   /// For a datagram that this node sends now.
@@ -37,7 +48,11 @@ struct Context {
   Nanos steady(Nanos time) const { return time - host.steady_lead(); }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
 
+  /// A part that may grow has a copy of its own, since each changes in a turn of its own.
+  const std::unique_ptr<Settings> own_settings;
   const Settings& settings;
+  /// The same and unchanging, for a server's jobs.
+  const Settings* job_settings;
   const Timing timing;
   const NodeId self;
   /// The part of a server that this is, or that a site belongs to.

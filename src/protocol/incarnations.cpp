@@ -32,10 +32,12 @@ void answer_alone(Context& context, const node::Envelope& to, const Entry& entry
 
 }  // namespace
 
-Incarnations::Incarnations(const Settings& settings, NodeId self)
-    : known_{std::vector<Known>(settings.servers),
-             std::vector<Known>(self.kind() == NodeKind::kSite ? 0 : settings.sites),
-             std::vector<Known>(settings.uppers)} {}
+void Incarnations::grow(const Settings& settings, NodeId self) {
+  auto& [servers, sites, uppers] = known_;
+  servers.resize(settings.servers);
+  sites.resize(self.kind() == NodeKind::kSite ? 0 : settings.sites);
+  uppers.resize(settings.uppers);
+}
 
 bool Incarnations::is_current(Context& context, const node::Datagram& datagram) {
   const node::Envelope& envelope = datagram.envelope;

@@ -21,7 +21,8 @@ struct Superseded;
 /// then it reads nothing of a peer that follows another start.
 class Incarnations {
  public:
-  Incarnations(const Settings& settings, NodeId self);
+  Incarnations(const Settings& settings, NodeId self) { grow(settings, self); }
+  void grow(const Settings& settings, NodeId self);
 
   /// Whether the datagram is from the newest known life of its sender, and is for the node to read.
   bool is_current(Context& context, const node::Datagram& datagram);

@@ -149,7 +149,7 @@ PoolMap::PoolMap(const Settings& settings)
     std::uint64_t& near = taken[owner][site / servers / shards];
     std::tuple best(std::numeric_limits<double>::infinity(), 0, 0);
     for (int shard = 0; shard < shards; ++shard) {
-      if (!settings.site_shards.empty() && shard != settings.site_shards[site]) continue;
+      if (site < std::ssize(settings.site_shards) && shard != settings.site_shards[site]) continue;
       const int place = lightest_standby(settings, standbys, standing_by[owner], owner, shard);
       const double load = packets[owner][shard] + packets[standbys[place].index()][shard] +
                           ((near >> shard & 1) != 0 ? kBesideANeighbour : 0);

@@ -15,7 +15,7 @@ class PoolMap {
 
   /// The site's owner and standby while all servers live. They are in different failure domains.
   Pair pair(int site) const { return pairs_[site]; }
-  /// For Settings::site_shards. Once that is filled in, the map keeps to it.
+  /// For Settings::site_shards. The map keeps to as much of that as is filled in.
   const std::vector<std::uint8_t>& shards() const { return shards_; }
   /// All servers in the order in which the site wants them: its pair, then the spares by rendezvous hashing.
   std::vector<NodeId> ranking(int site) const;

@@ -70,7 +70,7 @@ void start_early(std::vector<SampleWindow>& windows, const std::vector<double>& 
 }  // namespace
 
 SampleWindows::SampleWindows(const Settings& settings) : full_(1) {
-  const std::vector<double> weights = weights_of(settings);
+  const std::vector<double> weights = weights_of(settings.as_founded());
   const Timing timing(settings);
   const Nanos latest = timing.longest_window;
   for (Nanos low = kSlotTime, high = latest; low <= high;) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <numeric>
 #include <string>
 #include <vector>
@@ -50,6 +51,9 @@ enum class PlantedBug : std::uint8_t {
 struct Settings {
   static constexpr int kMaxCarriersPerSite = 12;
   static constexpr int kMaxShards = 64;
+  static constexpr int kMaxServers = 2000;
+  static constexpr int kMaxSites = 10'000;
+  static constexpr int kMaxUppers = 1000;
   /// Uplink blocks of one site in one slot.
   static constexpr int kMaxBlocksPerPlan = 1024;
   /// A user's blocks are admitted only this far above its mark.
@@ -59,6 +63,13 @@ struct Settings {
   std::int64_t epoch = 0;
   double time_scale = 1;
   std::uint64_t multicast = 0;  ///< the first group and port, as one number
+
+  /// How often `ranpool pool apply` has changed the nodes or the carriers, and the folder's own settings if
+  /// it has. Nodes of different versions work together, so what they must agree on is worked out from those.
+  std::uint32_t version = 0;
+  std::shared_ptr<const Settings> founding;
+  /// The node follows later versions while it runs. See protocol::Edition.
+  bool may_grow = false;
 
   int sites = 240;
   int carriers_per_site = 4;
@@ -90,9 +101,11 @@ struct Settings {
   std::vector<std::uint8_t> site_shards;
   /// Racks, to which servers are dealt in turn. 0 if none are given.
   int domains = 0;
-  /// A number for each server's host. Empty if each has its own.
+  /// A number for each server's host. A server beyond its end has one of its own.
   std::vector<int> server_hosts;
   int uppers = 4;
+  /// The upper node that each site is dealt to. Sites beyond its end are dealt in turn.
+  std::vector<std::uint16_t> site_uppers;
   Policy policy = Policy::kPooled;
   /// Each site's expected share of the work, in any unit, for placement. Empty means equal shares.
   std::vector<double> site_weights;
@@ -130,6 +143,9 @@ struct Settings {
   SoftState soft_state = SoftState::kSamples;
   PlantedBug planted_bug = PlantedBug::kNone;
 
+  const Settings& as_founded() const { return founding ? *founding : *this; }
+  /// For a table that several threads use, and that so cannot grow.
+  int most_servers() const { return may_grow ? kMaxServers : servers; }
   int carriers() const { return sites * carriers_per_site; }
   int real_carriers() const {
     return carriers() - static_cast<int>(std::ranges::count(each_carrier, 0, &Carrier::prbs));
@@ -164,7 +180,9 @@ struct Settings {
   CarrierId carrier_of(UserId user) const { return user / users_per_carrier; }
   int site_of_carrier(CarrierId carrier) const { return static_cast<int>(carrier / carriers_per_site); }
   int site_of_user(UserId user) const { return static_cast<int>(user / users_per_site()); }
-  int upper_of_site(int site) const { return site % uppers; }
+  int upper_of_site(int site) const {
+    return site < std::ssize(site_uppers) ? site_uppers[site] : site % uppers;
+  }
   int shard_of_site(int site) const { return site < std::ssize(site_shards) ? site_shards[site] : 0; }
   /// Whether two servers are in different failure domains, and so may hold the two copies of a block.
   /// A host may have servers of several racks, so two that are not apart from a third may be apart.
@@ -173,7 +191,7 @@ struct Settings {
   }
   int rack_of(NodeId server) const { return domains == 0 ? server.index() : server.index() % domains; }
   int host_of(NodeId server) const {
-    return server_hosts.empty() ? server.index() : static_cast<int>(server_hosts[server.index()]);
+    return server.index() < std::ssize(server_hosts) ? server_hosts[server.index()] : server.index();
   }
   Nanos deadline_of(Slot slot) const { return slot_end(slot) + deadline; }
 };

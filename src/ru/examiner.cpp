@@ -44,12 +44,15 @@ Examiner::Examiner(protocol::Context& context, const SiteRoll& roll)
       press_every_(std::max(kPressEvery, affordable_round(context.settings, kPingBytes))),
       ping_every_(std::max(kPingEvery, press_every_)),
       random_(context.self.raw()),
-      size_exam_(context, patience_),
-      records_(context.settings.servers) {
-  const protocol::PoolMap map(context.settings);
-  for (const NodeId server : map.ranking(context.self.index())) ranking_.push_back(server);
+      size_exam_(context, patience_) {
   seats_.reserve(kSeats);
   open_.reserve(patience_ / kPressEvery + 2);
+  grow(protocol::PoolMap(context.settings));
+}
+
+void Examiner::grow(const protocol::PoolMap& map) {
+  ranking_ = map.ranking(context_.self.index());
+  records_.resize(ranking_.size());
   publish();
 }
 

@@ -33,6 +33,19 @@ PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll, Exami
   candidates_[standby_].last.has_partner = true;
 }
 
+void PairChooser::grow(const protocol::PoolMap& map) {
+  const protocol::Pair present = pair();
+  std::vector<Candidate> by_server(context_.settings.servers, {.id = {}, .unanswered = gone_});
+  for (const Candidate& known : candidates_) by_server[known.id.index()] = known;
+  candidates_.clear();
+  for (const NodeId id : map.ranking(context_.self.index())) {
+    if (id == present.owner) owner_ = candidates_.size();
+    if (id == present.standby) standby_ = candidates_.size();
+    candidates_.emplace_back(by_server[id.index()]).id = id;
+  }
+  swept_ = 0;
+}
+
 void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Presence& presence) {
   const auto candidate = std::ranges::find(candidates_, datagram.envelope.from, &Candidate::id);
   if (candidate == candidates_.end() || presence.heard > slot_ || presence.heard <= candidate->last.heard)

@@ -17,6 +17,9 @@ class PairChooser {
  public:
   PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner);
 
+  /// The pair stays, and moves to the new first two as it would to servers that have returned.
+  void grow(const protocol::PoolMap& map);
+
   void on_presence(const node::Datagram& datagram, const protocol::Presence& presence);
   /// The server has tried a whole block.
   void on_decoding(NodeId server, bool passed);

@@ -31,13 +31,18 @@ class PlanLimit {
       : most_headroom_(std::max(kFlood * settings.servers / settings.sites, kLeastBurst)),
         short_plan_(std::min({kFlood * settings.servers / settings.sites, kLeastBurst, link_room(settings)})),
         headroom_(most_headroom_) {
+    set_carriers(settings, site);
+    prbs_ = all_prbs_;
+    chosen_.reserve(protocol::Settings::kMaxBlocksPerPlan);
+  }
+
+  void set_carriers(const protocol::Settings& settings, int site) {
+    all_prbs_ = 0;
     for (int index = 0; index < settings.carriers_per_site; ++index) {
       const protocol::Carrier& carrier = settings.carrier(site, index);
       all_prbs_ += carrier.prbs * carrier.antennas;
       least_prbs_ = std::max(least_prbs_, kLeastPrbs * carrier.antennas);
     }
-    prbs_ = all_prbs_;
-    chosen_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   }
 
   /// How a plan fared. A grant that came too late to use counts as turning its block away; silence does not.

@@ -14,7 +14,8 @@ constexpr std::size_t kMegabyte = std::size_t{1} << 20;
 
 class RadioUnit final : public node::Node {
  public:
-  RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio, MutableBytes kept)
+  RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio, MutableBytes kept,
+            TellProgram tell)
       : context_(settings, NodeId::site(site), host,
                  32 * kMegabyte * settings.carriers_per_site + KeptSamples::arena_bytes(kept.size()),
                  kMegabyte * settings.carriers_per_site),
@@ -25,7 +26,9 @@ class RadioUnit final : public node::Node {
         clock_(context_),
         gate_(context_, clock_, custody_.run(), custody_.turnover(), radio),
         drain_(context_, mac, custody_),
-        ticks_(context_.timing.plan_sent, 1) {}
+        ticks_(context_.timing.plan_sent, 1),
+        tell_(std::move(tell)),
+        told_(&settings) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
@@ -43,6 +46,7 @@ class RadioUnit final : public node::Node {
     context_.now = now;
     // The plan asks for a turn at these times.
     const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
+      follow_configuration();
       drain_.tick();
       clock_.tick();
     });
@@ -54,6 +58,25 @@ class RadioUnit final : public node::Node {
   }
 
  private:
+  void follow_configuration() {
+    const int site = context_.self.index();
+    if (const Edition* later = context_.later_edition()) {
+      context_.adopt(later->widest);
+      examiner_.grow(later->map);
+      chooser_.grow(later->map);
+      uplink_.grow();
+      clock_.grow();
+      held_.hold(*later, true);
+    }
+    const Edition* due = held_.tick();
+    if (due == nullptr || have_same_carriers(*told_, due->exact, site, site + 1)) return;
+    told_ = &due->exact;
+    if (tell_) return tell_(*due);
+    context_.host.log(true,
+                      context_.self.name() +
+                          " has other carriers now, which its program takes only at a start. Restart it");
+  }
+
   bool from_server(const node::Datagram& datagram) {
     std::optional<Slot> slot;
     DownlinkGate::Gathering* gathering = nullptr;
@@ -121,6 +144,9 @@ class RadioUnit final : public node::Node {
   DownlinkGate gate_;
   SiteDrain drain_;
   SlotTimer ticks_;
+  HeldEdition held_;
+  TellProgram tell_;
+  const Settings* told_;
 };
 
 }  // namespace
@@ -130,8 +156,8 @@ std::size_t kept_memory_bytes(const Settings& settings) { return KeptMemory::byt
 void forget_kept_memory(MutableBytes kept) { KeptMemory::forget(kept); }
 
 std::unique_ptr<node::Node> make_radio_unit(const Settings& settings, int site, node::Host& host, Mac& mac,
-                                            Radio& radio, MutableBytes kept) {
-  return std::make_unique<RadioUnit>(settings, site, host, mac, radio, kept);
+                                            Radio& radio, MutableBytes kept, TellProgram tell) {
+  return std::make_unique<RadioUnit>(settings, site, host, mac, radio, kept, std::move(tell));
 }
 
 }  // namespace ranpool::ru

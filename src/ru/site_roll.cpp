@@ -21,7 +21,11 @@ SiteRoll::SiteRoll(protocol::Context& context, const Mac& mac, KeptMemory& memor
 }
 
 bool SiteRoll::on_roll(Boot upper, const protocol::Roll& roll, Bytes members) {
-  if (std::ssize(members) != (context_.settings.servers + 7) / 8) return false;
+  // The upper node may have another version of the configuration.
+  const protocol::Settings& settings = context_.settings;
+  if (std::ssize(members) < (settings.as_founded().servers + 7) / 8 ||
+      std::ssize(members) > (settings.most_servers() + 7) / 8)
+    return false;
   if (echo_.upper == upper && roll.number <= echo_.held) return true;
   if (echo_.upper != upper) {
     echo_ = {upper};

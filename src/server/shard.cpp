@@ -20,6 +20,7 @@ class Shard final : public node::Node {
   Shard(const Settings& settings, int shard, node::Host& host, Shared& shared)
       : context_(settings, shared.self, host, kArenaBytes,
                  std::max(kPrefaultBytes / settings.shards, kPrefaultBytes / 4), shard),
+        books_(shared.books),
         peers_(context_, shared.liveness,
                [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
         releaser_(context_),
@@ -84,6 +85,7 @@ class Shard final : public node::Node {
     const bool spare = admission_.policy().has_spare_time();
     peers_.look();
     const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
+      if (const Edition* later = context_.later_edition()) grow(*later);
       admission_.tick();
       soft_.tick();
       drain_.tick();
@@ -97,6 +99,18 @@ class Shard final : public node::Node {
     const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a NACK must be able to rely on its having left.
     return std::min({wake, sites_.flush(), peers_.flush(), releaser_.on_time(spare)});
+  }
+
+  void grow(const Edition& edition) {
+    context_.adopt(edition.widest);
+    context_.job_settings = &edition.widest;
+    peers_.grow(edition.map);
+    releaser_.grow();
+    sites_.grow();
+    admission_.grow(peers_, books_);
+    store_.grow();
+    recovery_.grow();
+    clock_.grow();
   }
 
   void on_peer_change(NodeId peer, Peers::Change change) {
@@ -114,6 +128,7 @@ class Shard final : public node::Node {
         case Copy::kType:
           return for_each_entry<Copy>(payload, [&](Copy copy, Bytes bytes) {
             copy.attempt.site = static_cast<std::uint16_t>(context_.settings.site_of_user(copy.block.user));
+            if (copy.attempt.site >= context_.settings.sites) return context_.may_be_behind();
             if (!store_.on_copy(from, copy, bytes)) return false;
             uplink_.on_copy(copy);
             return true;
@@ -162,10 +177,14 @@ class Shard final : public node::Node {
         case Submission::kType:
           if (drain_.has_left()) return true;
           return for_each_entry<Submission>(payload, [&](const Submission& submission, Bytes blocks) {
-            if (submission.site >= context_.settings.sites) return false;
+            if (submission.site >= context_.settings.sites) return context_.may_be_behind();
             if (releaser_.tenures().may_submit(datagram.envelope.from.index(), submission.site,
-                                               submission.slot))
-              return downlink_.on_submission(datagram, submission, blocks);
+                                               submission.slot)) {
+              // It may be of a carrier that this server does not know yet, and other sites' follow it.
+              if (!downlink_.on_submission(datagram, submission, blocks))
+                context_.count(node::Counter::bad_messages);
+              return true;
+            }
             releaser_.correct(datagram.envelope.from, submission.site);
             return true;
           });
@@ -200,6 +219,7 @@ class Shard final : public node::Node {
   }
 
   Context context_;
+  HostBooks& books_;
   Peers peers_;
   Releaser releaser_;
   Sites sites_;

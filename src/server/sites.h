@@ -33,6 +33,10 @@ struct Site {
 class Sites {
  public:
   Sites(protocol::Context& context, const Peers& peers, Releaser& releaser, int lanes);
+  void grow() {
+    by_index_.resize(context_.settings.sites);
+    listed_.reserve(context_.settings.sites);
+  }
 
   /// Null for a site of another shard. Any server may be asked to serve a site, so `all` can grow.
   Site* find(int index) {

@@ -12,17 +12,20 @@ constexpr Slot kToStart = slot_at(millis(500));
 }  // namespace
 
 Attendance::Attendance(protocol::Context& context, const Boots& boots, ServerLinks& servers)
-    : context_(context),
-      boots_(boots),
-      servers_(servers),
-      answered_(context.settings.servers, slot_at(kLongAgo)),
-      absences_(context.settings.uppers, -kToStart) {}
+    : context_(context), boots_(boots), servers_(servers) {
+  grow();
+}
+
+void Attendance::grow() {
+  answered_.resize(context_.settings.servers, slot_at(kLongAgo));
+  absences_.resize(context_.settings.uppers, -kToStart);
+}
 
 bool Attendance::on_present(NodeId server, Bytes uppers) {
-  if (uppers.size() != (absences_.size() + 7) / 8) return false;
+  if (uppers.size() != (absences_.size() + 7) / 8 && !context_.may_be_behind()) return false;
   answered_[server.index()] = boots_.now();
   for (std::size_t upper = 0; upper < absences_.size(); ++upper) {
-    if ((uppers[upper / 8] >> upper % 8 & 1) != 0) absences_[upper] = 0;
+    if (upper / 8 < uppers.size() && (uppers[upper / 8] >> upper % 8 & 1) != 0) absences_[upper] = 0;
   }
   return true;
 }

@@ -16,6 +16,7 @@ class Attendance {
 
   /// The arguments outlive it.
   Attendance(protocol::Context& context, const Boots& boots, ServerLinks& servers);
+  void grow();
 
   /// Whether the message was good.
   bool on_present(NodeId server, Bytes uppers);

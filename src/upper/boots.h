@@ -16,6 +16,12 @@ class Boots {
   explicit Boots(protocol::Context& context)
       : known_(context.host.known_map()), servers_(context.settings.servers) {}
 
+  void grow(int servers) {
+    servers_.resize(servers, {.is_idle = true});
+    map_changes_ = UINT64_MAX;
+    ++changes_;
+  }
+
   /// A server takes a new life whenever another may have had its address, which is as bad as a restart.
   static BootTag tag_of(const node::Envelope& from) {
     return static_cast<BootTag>(kUnknownBoot + 1 + mix(from.boot, from.life) % (kDrained - kUnknownBoot - 1));
@@ -49,6 +55,7 @@ class Boots {
     }
   }
 
+  int servers() const { return static_cast<int>(servers_.size()); }
   Slot now() const { return now_; }
   /// Moves with `of` and `is_idle`.
   std::uint64_t changes() const { return changes_; }

@@ -32,7 +32,7 @@ void Census::begin() {
   const int servers = context_.settings.servers;
   ++round_;
   asked_.assign(servers, {});
-  if (answered_.empty()) answered_.assign(servers, boots_.now());
+  answered_.resize(servers, boots_.now());
   answers_ = {.asked = boots_.now(),
               .boots = std::vector<BootTag>(servers),
               .holds_earlier_runs = std::vector<bool>(servers)};
@@ -96,6 +96,8 @@ std::vector<NodeId> Census::silent() const {
 }
 
 bool Census::has_enough() {
+  // Both holders of a block may be servers that this round has not asked.
+  if (std::ssize(asked_) < context_.settings.servers || ledger_.is_ahead()) return false;
   protocol::Spread lacking(context_.settings);
   for (int server = 0; server < std::ssize(asked_); ++server) {
     if (!lacks(server)) continue;

@@ -1,5 +1,7 @@
 #include "upper/endpoint.h"
 
+#include <set>
+
 #include "base/slot_ring.h"
 #include "node/carrier_counters.h"
 #include "protocol/clock_check.h"
@@ -20,23 +22,22 @@ constexpr std::int64_t kQuestionsPerSlot = 2048;
 
 class Endpoint final : public node::Node {
  public:
-  Endpoint(const Settings& settings, int index, node::Host& host, Application& application)
+  Endpoint(const Settings& settings, int index, node::Host& host, Application& application, TellProgram tell)
       : context_(settings, NodeId::upper(index), host, kArenaBytes, kPrefaultBytes),
         application_(application),
         map_(settings),
         servers_(context_),
         clock_(context_, application.shares_storage()),
         submissions_(context_.timing.submitted, 2),
-        ticks_(kSlotTime / 2, 1) {
+        ticks_(kSlotTime / 2, 1),
+        tell_(std::move(tell)) {
     for (const Counter gauge : {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt,
                                 Counter::ledgers_behind, Counter::ledgers_stale, Counter::sites_serving,
                                 Counter::sites_held, Counter::sites_covered, Counter::sites_declined})
       context_.counters.set(gauge, 0);
     context_.counters.set(Counter::awaits_turn, 1);
     if (application.shares_storage()) succession_.emplace(shared_, map_, seats_);
-    for (int site = index; !succession_ && site < settings.sites; site += settings.uppers) {
-      seats_.try_emplace(site, shared_, site, map_.pair(site)).first->second.claim(0);
-    }
+    claim_dealt_sites(map_);
     read_ledgers();
   }
 
@@ -66,6 +67,7 @@ class Endpoint final : public node::Node {
     });
     return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
       if (is_stale_) return;
+      follow_configuration();
       succession_ ? take_sites() : take_turns();
       if (is_serving_) tick();
     }));
@@ -83,10 +85,65 @@ class Endpoint final : public node::Node {
   /// Whether a peer may rightly take this node for the site's, though it does not serve it.
   bool may_have_had(int site) const { return succession_ && site >= 0 && site < context_.settings.sites; }
 
-  /// Returns whether it has them all.
+  void claim_dealt_sites(const PoolMap& map) {
+    for (int site = 0; !succession_ && site < context_.settings.sites; ++site) {
+      if (context_.settings.upper_of_site(site) != context_.self.index() || seats_.contains(site)) continue;
+      seats_.try_emplace(site, shared_, site, map.pair(site)).first->second.claim(0);
+      if (is_serving_) added_.insert(site);
+    }
+  }
+
+  // Servers and upper nodes are nothing to the application, so they are taken in at once.
+  void follow_configuration() {
+    const Settings& now = context_.settings;
+    if (const Edition* later = context_.later_edition()) {
+      Settings with_nodes = now;
+      with_nodes.version = later->exact.version;
+      with_nodes.servers = later->exact.servers;
+      with_nodes.uppers = later->exact.uppers;
+      with_nodes.site_uppers = later->exact.site_uppers;
+      grow(with_nodes, later->map);
+      held_.hold(*later, !have_same_carriers(now, later->exact, 0, now.sites));
+    }
+    const Edition* due = held_.tick();
+    if (due == nullptr) return;
+    if (tell_) {
+      tell_(*due);
+      grow(due->exact, due->map);
+    } else if (is_concerned_by(due->exact)) {
+      context_.host.log(
+          true,
+          "the pool has other sites or carriers now, which this program takes only at a start. Restart it");
+    }
+  }
+
+  bool is_concerned_by(const Settings& later) const {
+    for (int site = 0; site < later.sites; ++site) {
+      if ((succession_ || later.upper_of_site(site) == context_.self.index()) &&
+          (site >= context_.settings.sites || !have_same_carriers(context_.settings, later, site, site + 1)))
+        return true;
+    }
+    return false;
+  }
+
+  void grow(const Settings& later, const PoolMap& map) {
+    context_.adopt(later);
+    servers_.grow();
+    boots_.grow(later.servers);
+    limit_.grow(later);
+    clock_.grow(succession_.has_value());
+    for (auto& [site, seat] : seats_) {
+      if (seat.link() != nullptr) seat.link()->grow();
+    }
+    if (succession_) succession_->grow(map);
+    claim_dealt_sites(map);
+  }
+
+  /// Returns whether it has all that it must wait for.
   bool read_ledgers() {
     bool has_all = true;
-    for (auto& [site, seat] : seats_) has_all &= seat.link() != nullptr || seat.read_ledger();
+    for (auto& [site, seat] : seats_)
+      has_all &= seat.link() != nullptr || seat.read_ledger() || added_.contains(site);
     return has_all;
   }
 
@@ -98,12 +155,15 @@ class Endpoint final : public node::Node {
     std::int64_t stale = 0;
     bool has_all = true;
     for (auto& [site, seat] : seats_) {
+      if (seat.link() == nullptr) continue;
       seat.link()->follow_store();
       stale += seat.link()->turn().is_stale() ? 1 : 0;
-      has_all &= seat.link()->turn().has_turn();
+      const bool has_turn = seat.link()->turn().has_turn();
+      if (has_turn && added_.erase(site) > 0 && is_serving_) seat.serve(slot_at(kLongAgo));
+      has_all &= has_turn || added_.contains(site);
     }
     for (auto& [site, seat] : seats_) {
-      if (has_all && !is_serving_) seat.serve(slot_at(kLongAgo));
+      if (has_all && !is_serving_ && !added_.contains(site)) seat.serve(slot_at(kLongAgo));
     }
     settle(has_all, stale);
   }
@@ -311,6 +371,9 @@ class Endpoint final : public node::Node {
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};
   SlotTimer ticks_;
+  HeldEdition held_;
+  TellProgram tell_;
+  std::set<int> added_;  ///< sites that await their first turn, while the others are served
   bool is_serving_ = false;
   bool is_stale_ = false;
   Boot rival_ = 0;  ///< that the turns which are being taken are to outrank
@@ -322,8 +385,8 @@ class Endpoint final : public node::Node {
 }  // namespace
 
 std::unique_ptr<node::Node> make_endpoint(const Settings& settings, int index, node::Host& host,
-                                          Application& application) {
-  return std::make_unique<Endpoint>(settings, index, host, application);
+                                          Application& application, TellProgram tell) {
+  return std::make_unique<Endpoint>(settings, index, host, application, std::move(tell));
 }
 
 }  // namespace ranpool::upper

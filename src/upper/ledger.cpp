@@ -54,8 +54,12 @@ void Ledger::load(Key key, const Line& line) {
     runs_[run->id] = {*run, key};
   } else if (const auto* part = std::get_if<RollPart>(&line)) {
     roll_keys_[part->first] = key;
-    for (std::size_t index = 0; index < RollPart::kServers && part->first + index < roll_.size(); ++index)
-      roll_[part->first + index] = part->boots[index];
+    for (std::size_t index = 0; index < RollPart::kServers; ++index) {
+      const std::size_t server = part->first + index;
+      if (server >= roll_.size() && part->boots[index] != 0 && context_.may_be_behind())
+        roll_.resize(server + 1);
+      if (server < roll_.size()) roll_[server] = part->boots[index];
+    }
   } else if (const Span& span = std::get<Span>(line); !has_place(span.user)) {
     throw InputError(
         fmt::format("site-{}'s ledger has place {}, which is not the site's. It is of a pool with other "
@@ -174,6 +178,12 @@ void Ledger::set_run(Run run) {
   }
   write(found->second.key, run);
 }
+
+bool Ledger::is_ahead() const {
+  return std::any_of(roll_.begin() + context_.settings.servers, roll_.end(), std::identity());
+}
+
+void Ledger::grow() { roll_.resize(std::max<std::size_t>(roll_.size(), context_.settings.servers)); }
 
 // Each server's part of a roll holds by itself, so the parts need not be saved together.
 void Ledger::set_roll(const std::vector<BootTag>& roll) {

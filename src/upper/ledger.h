@@ -41,6 +41,9 @@ class Ledger {
 
   /// By server.
   const std::vector<BootTag>& roll() const { return roll_; }
+  /// Whether the roll has a server of a later configuration than this node knows.
+  bool is_ahead() const;
+  void grow();
   void set_roll(const std::vector<BootTag>& roll);
 
   /// Adds the span, or lengthens the one that it continues. The caller gives the entry to the application at

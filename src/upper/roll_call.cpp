@@ -6,8 +6,8 @@ void RollCall::draw() {
   constexpr std::size_t kMostUnsaved = 8;
   std::vector<BootTag> saved = ledger_.roll();
   std::vector<BootTag> drawn(saved.size());
-  const auto before = std::exchange(members_, std::vector<std::uint8_t>((saved.size() + 7) / 8));
-  for (int server = 0; server < std::ssize(saved); ++server) {
+  const auto before = std::exchange(members_, std::vector<std::uint8_t>((boots_.servers() + 7) / 8));
+  for (int server = 0; server < boots_.servers(); ++server) {
     if (boots_.is_idle(server)) continue;
     drawn[server] = boots_.of(server) != 0 ? boots_.of(server) : saved[server];
     if (saved[server] == 0) saved[server] = drawn[server];
@@ -26,7 +26,7 @@ void RollCall::follow_drains() {
   if (std::exchange(followed_, boots_.changes()) == boots_.changes() && !awaits_return_) return;
   awaits_return_ = false;
   std::vector<BootTag> roll = ledger_.roll();
-  for (int server = 0; server < std::ssize(roll); ++server) {
+  for (int server = 0; server < boots_.servers(); ++server) {
     BootTag& boot = roll[server];
     if (boot != 0 && boot == boots_.forebear_of(server)) boot = boots_.of(server);
     if (boots_.is_idle(server)) {
@@ -55,6 +55,7 @@ void RollCall::on_echo(const protocol::RollEcho& echo, bool are_earlier_settled,
   if (const auto closed = unsaved_.find(echo.closed);
       is_ours && are_earlier_settled && closed != unsaved_.end()) {
     std::vector<BootTag> roll = std::move(closed->second);
+    roll.resize(ledger_.roll().size());
     // A later roll may have a server that this one had not.
     for (std::size_t server = 0; server < roll.size() && echo.closed != number_; ++server) {
       if (roll[server] == 0) roll[server] = ledger_.roll()[server];

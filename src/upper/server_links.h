@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "protocol/outbox.h"
@@ -10,11 +11,13 @@ namespace ranpool::upper {
 class ServerLinks {
  public:
   explicit ServerLinks(protocol::Context& context) : context_(context), settings_(context.settings) {
+    grow();
+  }
+  void grow() {
     const int count = settings_.servers * settings_.shards;
-    links_.reserve(count);
     used_.reserve(count);
-    for (int index = 0; index < count; ++index) {
-      links_.push_back({protocol::Outbox(context, NodeId::server(index / settings_.shards))});
+    for (auto index = static_cast<int>(links_.size()); index < count; ++index) {
+      links_.push_back({protocol::Outbox(context_, NodeId::server(index / settings_.shards))});
       links_.back().outbox.set_shard(index % settings_.shards);
     }
   }
@@ -52,9 +55,9 @@ class ServerLinks {
     return links_[server.index() * settings_.shards + shard % settings_.shards];
   }
 
-  const protocol::Context& context_;
+  protocol::Context& context_;
   const protocol::Settings& settings_;
-  std::vector<Link> links_;
+  std::deque<Link> links_;
   std::vector<Link*> used_;
 };
 

@@ -49,12 +49,13 @@ void SiteLink::greet(bool asks_for_run) {
 }
 
 bool SiteLink::on_release(NodeId server, const Release& release, Bytes block) {
-  if (!is_own(release.block.block()) || (release.other_holder && !context_.is_server(release.other_holder)))
+  // One that this node does not know yet will remind it of the block.
+  const NodeId other = context_.is_server(release.other_holder) ? release.other_holder : NodeId();
+  if (!is_own(release.block.block()) || (other != release.other_holder && !context_.may_be_behind()))
     return false;
   // A holder keeps releasing only while it hears from this node.
   Outbox& outbox = servers_.to(server, index());
-  const Copy copy{release.block, release.origin, block,
-                  release.slot,  release.snr,    {server, release.other_holder}};
+  const Copy copy{release.block, release.origin, block, release.slot, release.snr, {server, other}};
   const Places::Reply reply = places_.on_copy(copy);
   if (reply == Places::Reply::kConfirm) handing_.confirm(copy.id, copy.holders);
   if (reply == Places::Reply::kLacking) outbox.add(Lacking{copy.id});
@@ -65,7 +66,11 @@ bool SiteLink::on_datagram(const node::Datagram& datagram) {
   Reading reading;
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == PairNotice::kType && reading.run != 0) {
-      return for_each_entry<PairNotice>(payload, [&](const PairNotice& notice) {
+      return for_each_entry<PairNotice>(payload, [&](PairNotice notice) {
+        // The roll that the site is about to get moves it to servers that this node knows.
+        const bool is_known =
+            context_.is_server(notice.pair.owner) && context_.is_server(notice.pair.standby);
+        if (!is_known && context_.may_be_behind()) notice.pair = pair();
         context_.host.history().record(history::Report(outbox_.to(), datagram.envelope.boot, notice.slot));
         return on_notice(reading, notice);
       });

@@ -43,6 +43,7 @@ class SiteLink {
   /// These three are for once a slot. The last is only for a node that has its turns, and its `questions` is
   /// as for Census::tick.
   void follow_syncs() { places_.follow_syncs(); }
+  void grow() { ledger_.grow(); }
   void follow_store();
   void tick(std::int64_t& questions);
 

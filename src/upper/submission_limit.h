@@ -20,14 +20,17 @@ namespace ranpool::upper {
 class SubmissionLimit {
  public:
   explicit SubmissionLimit(const protocol::Settings& settings)
-      : part_(
-            std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
-            settings.servers / (2 * settings.sites)),
-        port_(protocol::PortShares(settings).upper_submissions),
-        sites_dealt_((settings.sites + settings.uppers - 1) / settings.uppers),
-        carriers_per_site_(settings.carriers_per_site),
-        servers_(settings.servers),
-        lately_(settings.sites) {}
+      : port_(protocol::PortShares(settings).upper_submissions),
+        carriers_per_site_(settings.carriers_per_site) {
+    grow(settings);
+  }
+  void grow(const protocol::Settings& settings) {
+    part_ = std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
+            settings.servers / (2 * settings.sites);
+    sites_dealt_ = (settings.sites + settings.uppers - 1) / settings.uppers;
+    servers_.resize(settings.servers);
+    lately_.resize(settings.sites);
+  }
 
   /// Once for each site and slot, before `admits`.
   void on_site(Slot slot, protocol::Pair pair) {
@@ -76,9 +79,9 @@ class SubmissionLimit {
     std::int64_t left = 0;
   };
 
-  std::int64_t part_;
+  std::int64_t part_ = 0;
   std::int64_t port_;
-  int sites_dealt_;
+  int sites_dealt_ = 0;
   int carriers_per_site_;
   int sites_ = 0;  ///< in this slot
   std::int64_t port_left_ = 0;

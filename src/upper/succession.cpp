@@ -20,12 +20,27 @@ Succession::Succession(const SiteLink::Shared& shared, const protocol::PoolMap& 
     : shared_(shared),
       context_(shared.context),
       boots_(shared.boots),
-      map_(map),
       seats_(seats),
-      attendance_(context_, boots_, shared.servers),
-      sites_(context_.settings.sites) {
-  for (int upper = 0; upper < context_.settings.uppers; ++upper)
+      attendance_(context_, boots_, shared.servers) {
+  grow(map);
+}
+
+void Succession::grow(const protocol::PoolMap& map) {
+  map_ = &map;
+  attendance_.grow();
+  for (auto upper = static_cast<int>(duties_.size()); upper < context_.settings.uppers; ++upper)
     duties_.push_back(&context_.host.duty(NodeId::upper(upper)));
+  for (auto site = static_cast<int>(sites_.size()); site < context_.settings.sites; ++site) {
+    Site& its = sites_.emplace_back();
+    its.home = home_of(site);
+    if (has_read_store_) its.stored = context_.host.turns().stored(site).value_or(node::Turn{});
+  }
+}
+
+int Succession::home_of(int site) const {
+  const std::map<int, int>& homes = boots_.members().homes;
+  const auto moved = homes.find(site);
+  return moved != homes.end() ? moved->second : context_.settings.upper_of_site(site);
 }
 
 bool Succession::on_followed(const protocol::Tenure& tenure) {
@@ -116,8 +131,7 @@ void Succession::read_map() {
   if (last == members.version) return;
   for (int site = 0; site < std::ssize(sites_); ++site) {
     Site& its = sites_[site];
-    const auto moved = members.homes.find(site);
-    const int home = moved != members.homes.end() ? moved->second : context_.settings.upper_of_site(site);
+    const int home = home_of(site);
     if (std::exchange(its.home, home) != home) its.is_ordered = last && home == self();
   }
 }
@@ -149,7 +163,7 @@ void Succession::claim(int site) {
   its.is_ordered = false;
   its.asked.reset();
   its.refusal.reset();
-  seats_.try_emplace(site, shared_, site, map_.pair(site)).first->second.claim(its.claimed);
+  seats_.try_emplace(site, shared_, site, map_->pair(site)).first->second.claim(its.claimed);
 }
 
 // Nobody has been told of this term, and the last holder claims the ledger again. So it has lost nothing.
@@ -243,6 +257,8 @@ void Succession::tick() {
   attendance_.tick(has_read_store_);
   // Boots has no map before its first tick.
   if (!has_read_store_ || boots_.now() == 0) return;
+  // What it has just read may name a node that it takes in only in the next slot.
+  if (context_.later_edition() != nullptr) return;
   read_map();
   node::Turns& turns = context_.host.turns();
   // One a slot, so that the downlink of the sites that it has stays on time.

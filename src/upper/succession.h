@@ -17,6 +17,7 @@ class Succession {
 
   /// The arguments, and what `shared` names, outlive it.
   Succession(const SiteLink::Shared& shared, const protocol::PoolMap& map, Seats& seats);
+  void grow(const protocol::PoolMap& map);
 
   Attendance& attendance() { return attendance_; }
   /// A server's or the site's word of whom it follows. Returns whether it was good.
@@ -56,6 +57,7 @@ class Succession {
     return holder.upper == self() && holder.boot == context_.boot;
   }
   Seat* seat_of(int site) const;
+  int home_of(int site) const;
   int holder_of(int site) const;
   bool takes_sites(int upper) const { return attendance_.is_present(upper) && !duties_[upper]->is_leaving(); }
   Refusal refusal_of(const Site& its) const;
@@ -76,7 +78,7 @@ class Succession {
   SiteLink::Shared shared_;
   protocol::Context& context_;
   const Boots& boots_;
-  const protocol::PoolMap& map_;
+  const protocol::PoolMap* map_ = nullptr;
   Seats& seats_;
   Attendance attendance_;
   std::vector<node::Duty*> duties_;  ///< by upper node

@@ -141,6 +141,16 @@ TEST_F(Durable, ReplaysWhatCameAfterTheLastCheckpoint) {
   EXPECT_EQ(third.next, 7);
 }
 
+TEST_F(Durable, TakesASiteThatIsAddedDuringTheRun) {
+  Life life(folder);
+  life.save(2);
+  EXPECT_THAT(start(life.application, 1), ElementsAre());
+  life.save(1);
+  EXPECT_THAT([&] { life.application.claim(0); }, ThrowsMessage<InputError>(HasSubstr("serves one run")));
+  life.application.finish();
+  EXPECT_EQ(Life(folder).next, 3);
+}
+
 TEST_F(Durable, AClaimOfSharedStorageFencesOneSiteAndLeavesTheOthers) {
   const Receivers counters = [](int /*site*/) { return std::make_unique<Counter>(); };
   const auto save = [](upper::Application& application, Seq seq) {

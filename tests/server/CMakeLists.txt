@@ -1,1 +1,1 @@
-ranpool_test(server ranpool::stage)
+ranpool_test(server ranpool::config ranpool::stage)

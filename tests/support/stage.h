@@ -75,13 +75,14 @@ class Stage {
     add({.at = until, .node = id});
   }
   std::unique_ptr<node::Node> make(NodeId id, Host& host) {
-    if (id.kind() == NodeKind::kServer) return server::make_server(settings, id.index(), host);
+    const protocol::Settings& its = applied != nullptr ? applied->exact : settings;
+    if (id.kind() == NodeKind::kServer) return server::make_server(its, id.index(), host);
     if (id.kind() == NodeKind::kUpper)
-      return upper::make_endpoint(settings, id.index(), host,
-                                  other_application != nullptr ? *other_application : application);
+      return upper::make_endpoint(its, id.index(), host,
+                                  other_application != nullptr ? *other_application : application, tell);
     if (make_site) return make_site(id.index(), host);
-    return ru::make_radio_unit(settings, id.index(), host, cell(id.index()), cell(id.index()),
-                               cell(id.index()).kept);
+    return ru::make_radio_unit(its, id.index(), host, cell(id.index()), cell(id.index()),
+                               cell(id.index()).kept, tell);
   }
 
   void run_until(Nanos time) {
@@ -146,6 +147,8 @@ class Stage {
   Cell& cell(int site = 0) { return cells_.try_emplace(site, settings).first->second; }
 
   const protocol::Settings settings;
+  const protocol::Edition* applied = nullptr;  ///< if set, nodes start with that
+  protocol::TellProgram tell;
   Application application;
   upper::Application* other_application = nullptr;  ///< if set, in place of that
   /// Sees each datagram once for each receiver, and returns whether it gets there after the usual delay.

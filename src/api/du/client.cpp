@@ -6,6 +6,7 @@
 #include "api/du/exchange.h"
 #include "api/durable_application.h"
 #include "config/deployment.h"
+#include "daemon/applied.h"
 #include "daemon/folder.h"
 #include "live/address_book.h"
 
@@ -15,7 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 protocol::Settings settings_in(const fs::path& folder) {
-  const config::Deployment deployment = config::read_deployment(folder);
+  config::Deployment deployment = config::read_deployment(folder);
+  daemon::take_applied(deployment, folder);
   if (deployment.transport != config::Transport::kUdp)
     throw InputError("a DU is two nodes in one process, so fronthaul.transport must be udp");
   return deployment.settings;

@@ -82,6 +82,7 @@ history::LedgerDigest DeliveryLog::apply(const upper::Entry& entry, Nanos now) {
 }
 
 void DeliveryLog::found(int site, std::span<const upper::Entry> entries) {
+  if (site >= std::ssize(sites_)) sites_.resize(site + 1);
   sites_.at(site) = {.imported = imported_cursors(site, entries)};
   for (upper::Entry entry : entries) {
     // The endpoint refuses a ledger with another site's entry, and says so.

@@ -70,7 +70,7 @@ void FapiMac::edit(UserId user, Change&& change) {
 
 FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
                  node::Counters& counters, fapi::Site& site, bool has_served)
-    : deployment_(deployment),
+    : settings_(&deployment.settings),
       first_user_(index * deployment.settings.users_per_site()),
       most_prbs_(protocol::most_block_prbs(deployment.settings)),
       state_(state),
@@ -99,6 +99,11 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
   }
 }
 
+void FapiMac::follow(const Settings& settings) {
+  settings_ = &settings;
+  most_prbs_ = protocol::most_block_prbs(settings);
+}
+
 void FapiMac::on_kept(const phy::Pusch& last, Seq seq) {
   if (window(last.user).is_open(seq))
     process(last.user, seq) = {.seq = seq, .last = protocol::pack(last), .heard = Heard::kMaybe};
@@ -106,7 +111,7 @@ void FapiMac::on_kept(const phy::Pusch& last, Seq seq) {
 
 phy::Pusch FapiMac::last_of(UserId user, const Process& open) const {
   // An earlier life's carrier may have had more antennas.
-  const phy::UplinkCarrier carrier{.id = deployment_.settings.carrier_of(user), .antennas = phy::kMaxStreams};
+  const phy::UplinkCarrier carrier{.id = settings_->carrier_of(user), .antennas = phy::kMaxStreams};
   return protocol::unpack(carrier, open.on_air, user, open.last.head, open.last.tail()).pusch;
 }
 
@@ -117,7 +122,7 @@ std::size_t FapiMac::index_of(UserId user) const {
 }
 
 FapiMac::Requests& FapiMac::requests(UserId user) {
-  return requests_[deployment_.settings.carrier_of(user) % requests_.size()];
+  return requests_[settings_->carrier_of(user) % requests_.size()];
 }
 
 bool FapiMac::may_start(UserId ue) const {
@@ -159,7 +164,7 @@ int FapiMac::transmission_of(const PuschPdu& pdu) {
   const bool adds = open.heard == Heard::kSurely || (open.heard == Heard::kMaybe && differs);
   // A real MAC's last tries need the soft state most. Only in the end is that taken for the fault.
   if (pdu.whole && open.as_fourth > 0 && open.as_fourth <= phy::kMaxTransmissions &&
-      deployment_.settings.carrier(last.carrier).block_check == protocol::BlockCheck::kCrc)
+      settings_->carrier(last.carrier).block_check == protocol::BlockCheck::kCrc)
     return last.transmission;
   return (last.transmission + (adds ? 1 : 0)) % phy::kMaxTransmissions;
 }
@@ -172,11 +177,11 @@ std::string_view FapiMac::fault_of_allocation(const protocol::CheckedPusch& chec
   if (checked.fault) return in_words(*checked.fault);
   const phy::Pusch& pusch = checked.pusch;
   const nr::PuschPdu& pdu = pusch.pdu;
-  if (const auto fault = protocol::find_carrier_fault(deployment_.settings, pusch)) return in_words(*fault);
-  if (!deployment_.settings.carries(pusch.carrier, Direction::kUplink, pusch.slot))
+  if (const auto fault = protocol::find_carrier_fault(*settings_, pusch)) return in_words(*fault);
+  if (!settings_->carries(pusch.carrier, Direction::kUplink, pusch.slot))
     return "slot must be an uplink slot of the carrier's TDD pattern";
   if (pdu.rb_size > most_prbs_) return "rb_size is too wide to cross the fronthaul and be decoded in time";
-  if (protocol::checked_bytes(deployment_.settings.carrier(pusch.carrier).block_check, pusch.bytes()) <=
+  if (protocol::checked_bytes(settings_->carrier(pusch.carrier).block_check, pusch.bytes()) <=
       protocol::kBlockCheckBytes)
     return "tb_size is too small for the block's check and a byte of data";
   if (ues_[index_of(pusch.user)].scheduled == pusch.slot) return "the UE has another block in this slot";
@@ -228,7 +233,7 @@ Seq FapiMac::awaited_until(UserId user) {
 }
 
 int FapiMac::prbs_at_most(UserId user, const Process& open) const {
-  const int most = std::min(most_prbs_, deployment_.settings.prbs_of(deployment_.settings.carrier_of(user)));
+  const int most = std::min(most_prbs_, settings_->prbs_of(settings_->carrier_of(user)));
   // With no PDU, an earlier life planned it and never sent it. If that was an earlier release, it seems to
   // fit anywhere. One that is wider than its carrier now is must not wait for room.
   const int prbs = open.last.head.rb_size;
@@ -248,9 +253,9 @@ Slot FapiMac::oldest_start() {
 
 void FapiMac::sweep(UserId first) {
   const Requests& its = requests(first);
-  const int antennas = deployment_.settings.carrier(deployment_.settings.carrier_of(first)).antennas;
+  const int antennas = settings_->carrier(settings_->carrier_of(first)).antennas;
   const Slot needs_no_credit = credit_.is_short ? oldest_start() : slot_at(kNever);
-  for (UserId user = first; user < first + deployment_.settings.users_per_carrier; ++user) {
+  for (UserId user = first; user < first + settings_->users_per_carrier; ++user) {
     UeWindow& own = window(user);
     if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
     int widest = 0;
@@ -278,7 +283,7 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   if (pdu.ue - first_user_ >= ues_.size())
     return site_.error_indication(slot, pdu, "the UE is not of this site");
   if (take_untold_ack(pdu)) return indicate(slot, pdu, TbCrcStatus::kPass);
-  const Settings& settings = deployment_.settings;
+  const Settings& settings = *settings_;
   const protocol::CheckedPusch checked = check_pdu(
       protocol::uplink_carrier(settings, settings.carrier_of(pdu.ue)), slot, pdu, transmission_of(pdu));
   const phy::Pusch& pusch = checked.pusch;
@@ -319,7 +324,7 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
 std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   plan_.clear();
   tell_ends(slot);
-  const Settings& settings = deployment_.settings;
+  const Settings& settings = *settings_;
   const auto has_uplink = [&](int index) {
     return settings.carries(settings.carrier_of(first_user_) + index, Direction::kUplink, slot);
   };

@@ -69,6 +69,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next(); }
   /// At a stop: tells the MAC that each open PDU is missed, and returns how many UEs are not safe.
   std::size_t finish();
+  /// The site has other carriers from its next plan on. They outlive it.
+  void follow(const protocol::Settings& settings);
 
  private:
   /// Whether a server has a transmission's samples.
@@ -153,7 +155,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   template <typename Change>
   void edit(UserId user, Change&& change);
 
-  const config::Deployment& deployment_;
+  const protocol::Settings* settings_;
   UserId first_user_;
   int most_prbs_;
   State state_;

@@ -16,7 +16,9 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
   FrontEnd(const protocol::Settings& settings, const FapiMac& mac, fapi::Site& site)
       : mac_(mac),
         site_(site),
-        samples_(settings.phy.antennas * nr::grid_elements(settings.prbs) + nr::kPadding),
+        samples_(settings.phy.antennas *
+                     nr::grid_elements(settings.may_grow ? phy::kMaxPrbs : settings.prbs) +
+                 nr::kPadding),
         downlink_(site.maps_downlink()) {}
 
   std::span<const nr::Iq> receive(const phy::Pusch& pusch) override {
@@ -47,7 +49,7 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
 
 struct SiteParts {
   SiteParts(const config::Deployment& deployment, int index, node::Host& host, MutableBytes surviving,
-            fapi::Site& site, SiteStop& its_stop)
+            fapi::Site& site, SiteStop& its_stop, const protocol::TellProgram& tell)
       : stop(its_stop),
         state(deployment.settings, SurvivingLayout(surviving)),
         log(state.log.front(), host.history()) {
@@ -55,8 +57,12 @@ struct SiteParts {
                                     ru::KeptMemory::has_users(surviving.subspan(state.size)));
     radio = ru::make_subcarrier_radio(deployment.settings.phy,
                                       std::make_unique<FrontEnd>(deployment.settings, *mac, site));
-    product =
-        ru::make_radio_unit(deployment.settings, index, host, *mac, *radio, surviving.subspan(state.size));
+    const protocol::TellProgram tell_both = [this, tell](const protocol::Edition& later) {
+      mac->follow(later.exact);
+      tell(later);
+    };
+    product = ru::make_radio_unit(deployment.settings, index, host, *mac, *radio,
+                                  surviving.subspan(state.size), tell ? tell_both : nullptr);
   }
 
   SiteParts(const SiteParts&) = delete;
@@ -97,8 +103,9 @@ bool own_site_describes_itself(const protocol::Settings& settings, Bytes survivi
 }
 
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
-                                          MutableBytes surviving, fapi::Site& site, SiteStop& stop) {
-  return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site, stop);
+                                          MutableBytes surviving, fapi::Site& site, SiteStop& stop,
+                                          const protocol::TellProgram& tell) {
+  return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site, stop, tell);
 }
 
 }  // namespace ranpool::daemon

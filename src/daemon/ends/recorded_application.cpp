@@ -94,7 +94,7 @@ std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId ca
   if (!state_.begin_slot(first_slot_, slot, deployment_.duration)) return {};
   if (shares_storage()) served_.on_asked(deployment_.settings.site_of_carrier(carrier), slot);
   if (std::exchange(asked_, slot) != slot) history_.record(history::Asked{slot});
-  const protocol::Settings& settings = deployment_.settings;
+  const protocol::Settings& settings = *settings_;
   if (!settings.carries(carrier, Direction::kDownlink, slot) &&
       !(outside_.uses_special_slots() && is_special_slot(settings, carrier, slot))) {
     return {};
@@ -107,7 +107,7 @@ std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId ca
 }
 
 void RecordedApplication::record(CarrierId carrier, Slot slot, std::span<const upper::DownlinkBlock> blocks) {
-  upper::BlockChecker checker(deployment_.settings, carrier, slot);
+  upper::BlockChecker checker(*settings_, carrier, slot);
   for (const upper::DownlinkBlock& block : blocks) {
     checker.add(block);
     const phy::Pdsch& pdsch = checker.pdsch();

@@ -19,6 +19,9 @@ class RecordedApplication final : public upper::Application {
   RecordedApplication(const config::Deployment& deployment, int upper, history::Recorder& history,
                       MutableBytes surviving, upper::Application& outside, bool sees_every_life = false);
 
+  /// They outlive it.
+  void follow(const protocol::Settings& settings) { settings_ = &settings; }
+
   void claim(int site) override { outside_.claim(site); }
   bool shares_storage() const override { return outside_.shares_storage(); }
   bool has_lost(int site) override { return outside_.has_lost(site); }
@@ -48,6 +51,7 @@ class RecordedApplication final : public upper::Application {
   void record(CarrierId carrier, Slot slot, std::span<const upper::DownlinkBlock> blocks);
 
   const config::Deployment& deployment_;
+  const protocol::Settings* settings_ = &deployment_.settings;
   history::Recorder& history_;
   upper::Application& outside_;
   UpperState state_;

@@ -114,6 +114,12 @@ NodeMemory::Control& NodeMemory::control(NodeId node) const {
   return *reinterpret_cast<Control*>(part(node, Part::kControl).data());
 }
 
+node::Duty& NodeMemory::duty(NodeId node) const {
+  if (table_.find(node, Part::kControl)) return control(node).duty;
+  const std::scoped_lock lock(added_->lock);
+  return added_->duties[node];
+}
+
 Nanos NodeMemory::air_time(NodeId node, const live::Timebase& timebase) const {
   const Nanos own = control(node).clock.at(timebase.steady());
   return node::AirClock::is_set(own) ? own : timebase.now() + timebase.host_lead();
@@ -123,10 +129,15 @@ node::Counters& NodeMemory::counters(NodeId node) const {
   return *reinterpret_cast<node::Counters*>(part(node, Part::kCounters).data());
 }
 
-std::span<node::CarrierCounters> NodeMemory::carrier_counters(NodeId node) const {
+std::function<node::CarrierCounters&(CarrierId)> NodeMemory::carrier_counters(NodeId node) const {
   const MutableBytes bytes = part(node, Part::kCarrierCounters);
-  return {reinterpret_cast<node::CarrierCounters*>(bytes.data()),
-          bytes.size() / sizeof(node::CarrierCounters)};
+  const std::span saved(reinterpret_cast<node::CarrierCounters*>(bytes.data()),
+                        bytes.size() / sizeof(node::CarrierCounters));
+  return [saved, node, added = added_.get()](CarrierId carrier) -> node::CarrierCounters& {
+    if (node.kind() == NodeKind::kSite || carrier < saved.size()) return saved[carrier % saved.size()];
+    const std::scoped_lock lock(added->lock);
+    return added->carriers[carrier];
+  };
 }
 
 MutableBytes NodeMemory::part(NodeId node, Part which) const {

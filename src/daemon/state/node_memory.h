@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
+#include <mutex>
 
 #include "daemon/state/part_table.h"
 #include "history/ring.h"
@@ -56,16 +58,26 @@ class NodeMemory {
   /// even if the host's is stepped between their starts.
   std::atomic<live::WallNanos>& epoch() const;
   Control& control(NodeId node) const;
+  /// That of a node which was added after the state was opened is in the process's own memory.
+  node::Duty& duty(NodeId node) const;
   /// By the node's clock, or while that is unset by its host's.
   Nanos air_time(NodeId node, const live::Timebase& timebase) const;
   node::Counters& counters(NodeId node) const;
-  /// Of a site's own carriers, or at an upper node of all.
-  std::span<node::CarrierCounters> carrier_counters(NodeId node) const;
+  /// Finds those of a site's own carriers, or at an upper node of any. Added sites' are kept as their duties
+  /// are.
+  std::function<node::CarrierCounters&(CarrierId)> carrier_counters(NodeId node) const;
   history::Ring ring(NodeId node) const { return history::Ring(part(node, Part::kRing)); }
   MutableBytes surviving(NodeId node) const { return part(node, Part::kSurviving); }
   MutableBytes part(NodeId node, Part which) const;
 
  private:
+  struct Added {
+    std::mutex lock;
+    std::map<NodeId, node::Duty> duties;
+    std::map<CarrierId, node::CarrierCounters> carriers;
+  };
+
+  std::unique_ptr<Added> added_ = std::make_unique<Added>();
   PartTable table_;
   std::unique_ptr<live::Mapping> mapping_;
 };

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "daemon/applied.h"
 #include "rig/gather/clock_offsets.h"
 #include "rig/gather/history_pieces.h"
 
@@ -314,6 +315,12 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
                 const fs::path& run_dir) {
   std::vector<ProcessFacts> processes = newest_facts(folders);
   Scenario scenario = common_scenario(folders);
+  for (const fs::path& folder : folders) {
+    const std::optional<membership::Configuration> applied = daemon::read_applied(folder);
+    if (!applied) continue;
+    scenario.shards = scenario.settings.shards;
+    scenario.settings.servers = std::max(scenario.settings.servers, applied->shape.servers);
+  }
   if (scenario.duration == kNever) {
     // Service ended when its sites were stopped, which takes a moment. That and later stops are no faults.
     const ProcessFacts& last = *std::ranges::max_element(processes, {}, [](const ProcessFacts& process) {

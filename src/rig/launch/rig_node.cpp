@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "daemon/applied.h"
 #include "daemon/node_process.h"
 #include "daemon/preflight.h"
 #include "rig/air/air.h"
@@ -154,6 +155,7 @@ bool has_scenario(const NodeOptions& options) {
 }
 
 config::Deployment deployment_alone(const NodeOptions& options) {
+  daemon::furnish(options.folder);
   if (!std::filesystem::exists(options.folder / config::kDeploymentFile)) {
     throw InputError(fmt::format("{}: no {} or {} there; give the --out folder of `ranpool configure`",
                                  options.folder.string(), config::kDeploymentFile, kScenarioFile));
@@ -164,7 +166,18 @@ config::Deployment deployment_alone(const NodeOptions& options) {
                     "on the library",
                     options.folder.string(), options.node.kind_name(), kScenarioFile));
   }
-  return config::read_deployment(options.folder);
+  config::Deployment deployment = config::read_deployment(options.folder);
+  daemon::take_applied(deployment, options.folder, options.node);
+  return deployment;
+}
+
+void take_applied_servers(Scenario& scenario, const NodeOptions& options) {
+  const config::Shape played = shape_of(scenario);
+  daemon::take_applied(scenario, options.folder, options.node);
+  if (options.node.kind() != NodeKind::kServer && !have_same_ends(played, shape_of(scenario)))
+    throw InputError(fmt::format(
+        "the rig plays {}, and other sites, carriers or upper nodes have been applied to this pool",
+        kScenarioFile));
 }
 
 Scenario scenario_of(const NodeOptions& options) {
@@ -192,6 +205,7 @@ bool run_node(const NodeOptions& options) {
       // This node does not need it, and a full disk must not keep it from starting.
       fmt::print(stderr, "ranpool: {} is out of date: {}\n", config::kDeploymentFile, error.what());
     }
+    take_applied_servers(scenario, options);
   }
   const RigRole role(options, scenario);
   daemon::NodeProcess process(role);
@@ -208,6 +222,7 @@ std::string dry_run(const NodeOptions& options) {
     return daemon::dry_run(daemon::Role(options, deployment));
   }
   Scenario scenario = scenario_of(options);
+  take_applied_servers(scenario, options);
   std::string text = daemon::dry_run(RigRole(options, scenario));
   if (options.node.kind() == NodeKind::kUpper) {
     live::FileDisk disk(

@@ -12,6 +12,8 @@
 
 namespace ranpool::server {
 
+struct AdmissionSetup;
+
 /// Decides what one shard takes on. Only that shard calls it, and it never waits for another.
 class AdmissionPolicy {
  public:
@@ -24,6 +26,8 @@ class AdmissionPolicy {
 
   // A baseline needs none of the rest.
 
+  /// The settings have changed.
+  virtual void grow(const AdmissionSetup& /*setup*/) {}
   /// Once a slot. Returns whether the link's rate was lowered.
   virtual bool tick(Nanos /*now*/, const cores::Measurements& /*measured*/) { return false; }
   /// As CostScale.

@@ -50,7 +50,7 @@ struct HostBooks {
   /// Core c runs only the jobs of lane `c % lane_count`.
   HostBooks(const protocol::Settings& settings, int lane_count)
       : slots(protocol::Timing(settings).open_slots),
-        cores(slots, settings.servers, lane_count),
+        cores(slots, settings.most_servers(), lane_count),
         link{SlotRing<LinkPage>(slots), SlotRing<LinkPage>(slots)},
         port(slots),
         path(slots),

@@ -20,10 +20,16 @@ Dealer::Dealer(protocol::Context& context, Peers& peers, bool downlink, protocol
       downlink_(downlink),
       timing_(timing),
       listener_(std::move(listener)),
-      largest_block_(protocol::uplink_bytes(context.settings, context.settings.prbs, phy::kMaxMcs)),
       tree_(context.settings.servers),
-      tiers_(tree_.tiers(), SlotRing<Table>(kOpenTables)),
-      asked_(peers.size(), kLongAgo) {}
+      asked_(peers.size(), kLongAgo) {
+  grow();
+}
+
+void Dealer::grow() {
+  largest_block_ = protocol::uplink_bytes(context_.settings, context_.settings.prbs, phy::kMaxMcs);
+  tree_ = DealingTree(context_.settings.servers);
+  tiers_.resize(tree_.tiers(), SlotRing<Table>(kOpenTables));
+}
 
 // A dead dealer takes the spare bytes of every report with it, and is not given up as down for milliseconds.
 bool Dealer::try_asking(NodeId dealer) {
@@ -54,7 +60,8 @@ void Dealer::report(LinkReport report) {
 }
 
 bool Dealer::on_report(NodeId child, const LinkReport& report) {
-  if (report.tier >= tiers_.size() || !protocol::is_plausible(report.slot)) return false;
+  if (report.tier >= tiers_.size()) return context_.may_be_behind();
+  if (!protocol::is_plausible(report.slot)) return false;
   // Outside this window the table that would recognise a duplicate may be gone.
   if (std::abs(report.slot - slot_at(context_.now - timing_.opens)) >= kOpenTables / 2) return true;
   SlotRing<Table>& tables = tiers_[report.tier];

@@ -24,6 +24,7 @@ class Dealer {
 
   Dealer(protocol::Context& context, Peers& peers, bool downlink, protocol::Timing::Round timing,
          Listener listener);
+  void grow();
 
   /// At most once for a slot.
   void report(protocol::LinkReport report);
@@ -67,7 +68,7 @@ class Dealer {
   bool downlink_;
   protocol::Timing::Round timing_;
   Listener listener_;
-  std::int64_t largest_block_;
+  std::int64_t largest_block_ = 0;
   std::int64_t debt_ = 0;
   DealingTree tree_;
   std::vector<SlotRing<Table>> tiers_;

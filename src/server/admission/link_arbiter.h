@@ -25,6 +25,7 @@ class LinkArbiter {
   /// A pool `is_sparse` if it has fewer sites than servers.
   LinkArbiter(SlotRing<LinkPage>& pages, protocol::Timing::Round timing, bool is_sparse)
       : pages_(pages), timing_(timing), is_sparse_(is_sparse), reports_(timing.opens, 1) {}
+  void set_sparse(bool is_sparse) { is_sparse_ = is_sparse; }
 
   void bring(Slot slot, std::int64_t bytes, int plans);
   /// What one shard waits for has changed.

@@ -9,6 +9,11 @@ ShardAdmission::ShardAdmission(protocol::Context& context, Peers& peers, HostBoo
   answers_.reserve(protocol::Settings::kMaxBlocksPerPlan);
 }
 
+void ShardAdmission::grow(const Peers& peers, HostBooks& books) {
+  policy_->grow({context_.settings, peers.map(), books, context_.self, context_.shard});
+  for (Dealer& dealer : dealers_) dealer.grow();
+}
+
 Dealer ShardAdmission::dealer(Peers& peers, Direction direction) {
   const bool downlink = direction == Direction::kDownlink;
   return {context_, peers, downlink, downlink ? context_.timing.downlink : context_.timing.uplink,

@@ -10,6 +10,7 @@ namespace ranpool::server {
 class ShardAdmission {
  public:
   ShardAdmission(protocol::Context& context, Peers& peers, HostBooks& books);
+  void grow(const Peers& peers, HostBooks& books);
 
   AdmissionPolicy& policy() { return *policy_; }
 

@@ -48,10 +48,15 @@ ShardCores::ShardCores(const AdmissionSetup& setup)
               .silence = setup.settings.silence,
               .rhythm = rhythm_of(setup.settings),
               .readers = std::min(setup.settings.cores_per_server, node::Readers::kCount)},
-             setup.books.cores),
-      partners_(setup.settings.servers),
-      sites_on_(setup.settings.servers) {
+             setup.books.cores) {
+  grow(setup);
+}
+
+void ShardCores::grow(const AdmissionSetup& setup) {
   const protocol::Settings& settings = setup.settings;
+  partners_.assign(settings.servers, {});
+  sites_on_.assign(settings.servers, {});
+  sites_ = 0;
   // Cores that are one site's own keep no time for a partner's.
   if (settings.policy == protocol::Policy::kDedicated) return;
   for (int server = 0; server < settings.servers; ++server) {

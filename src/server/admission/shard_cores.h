@@ -12,6 +12,7 @@ namespace ranpool::server {
 class ShardCores {
  public:
   explicit ShardCores(const AdmissionSetup& setup);
+  void grow(const AdmissionSetup& setup);
 
   /// Once a slot. Samples may come `lag` late, behind a block on the link.
   void tick(Nanos now, const cores::Measurements& measured, Nanos lag);

@@ -24,8 +24,11 @@ class TokenBuckets {
   };
 
   /// `weights` has each site's expected work, where the mean site has 1.
-  explicit TokenBuckets(const std::vector<double>& weights) {
-    for (const double weight : weights) sites_.push_back({.share = kRateShare * (1 + weight)});
+  explicit TokenBuckets(const std::vector<double>& weights) { set_weights(weights); }
+  void set_weights(const std::vector<double>& weights) {
+    sites_.resize(weights.size());
+    for (std::size_t site = 0; site < weights.size(); ++site)
+      sites_[site].share = kRateShare * (1 + weights[site]);
   }
 
   void set_rate(Rate rate) { rate_ = rate; }

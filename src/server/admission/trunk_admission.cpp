@@ -27,6 +27,12 @@ Nanos work_of(std::span<const Request> requests) {
 // Otherwise each server has a site of its own.
 bool is_sparse(const protocol::Settings& settings) { return settings.sites < settings.servers; }
 
+std::vector<double> weights_of(const AdmissionSetup& setup) {
+  std::vector<double> weights(setup.settings.sites);
+  for (int site = 0; site < setup.settings.sites; ++site) weights[site] = setup.map.weight(site);
+  return weights;
+}
+
 // A list grows beyond this only when most of the other servers are dead.
 std::size_t usual_requests(const protocol::Settings& settings, Direction direction) {
   const int sites = std::min(settings.sites, 2 * (settings.sites / settings.servers / settings.shards + 1));
@@ -45,8 +51,24 @@ TrunkAdmission::TrunkAdmission(const AdmissionSetup& setup)
       path_(setup.books.path),
       cores_(setup),
       governor_(settings_),
-      ways_{way(Direction::kUplink, setup), way(Direction::kDownlink, setup)},
-      heard_(settings_.sites) {
+      ways_{way(Direction::kUplink, setup), way(Direction::kDownlink, setup)} {
+  find_home_sites(setup);
+}
+
+void TrunkAdmission::grow(const AdmissionSetup& setup) {
+  cores_.grow(setup);
+  for (Way& way : ways_) {
+    way.link.set_sparse(is_sparse(settings_));
+    way.tokens.set_weights(weights_of(setup));
+  }
+  find_home_sites(setup);
+  // Those that are new here have had no time to be heard.
+  listening_since_ = std::max(listening_since_, ticked_);
+}
+
+void TrunkAdmission::find_home_sites(const AdmissionSetup& setup) {
+  heard_.resize(settings_.sites);
+  home_sites_.clear();
   for (int site = 0; site < settings_.sites; ++site) {
     if (settings_.shard_of_site(site) == setup.shard && setup.map.pair(site).owner == setup.self)
       home_sites_.push_back(site);
@@ -54,11 +76,9 @@ TrunkAdmission::TrunkAdmission(const AdmissionSetup& setup)
 }
 
 TrunkAdmission::Way TrunkAdmission::way(Direction direction, const AdmissionSetup& setup) const {
-  std::vector<double> weights(settings_.sites);
-  for (int site = 0; site < settings_.sites; ++site) weights[site] = setup.map.weight(site);
   Way way{{setup.books.link[static_cast<std::size_t>(direction)],
            direction == Direction::kUplink ? timing_.uplink : timing_.downlink, is_sparse(settings_)},
-          TokenBuckets(weights),
+          TokenBuckets(weights_of(setup)),
           SlotRing<Queue>(timing_.open_slots)};
   for (Queue& queue : way.queues) queue.requests.reserve(usual_requests(settings_, direction));
   way.open.reserve(way.queues.size());

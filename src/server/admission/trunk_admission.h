@@ -16,6 +16,7 @@ class TrunkAdmission final : public AdmissionPolicy {
  public:
   explicit TrunkAdmission(const AdmissionSetup& setup);
 
+  void grow(const AdmissionSetup& setup) override;
   void post(const Posting& posting, std::span<Request> requests) override;
   Nanos decide(Direction direction, Nanos now, std::vector<Request>& answers) override;
   bool tick(Nanos now, const cores::Measurements& measured) override;
@@ -59,6 +60,7 @@ class TrunkAdmission final : public AdmissionPolicy {
     std::vector<Queue*> open = {};
   };
 
+  void find_home_sites(const AdmissionSetup& setup);
   Way way(Direction direction, const AdmissionSetup& setup) const;
   Way& way_of(Direction direction) { return ways_[static_cast<std::size_t>(direction)]; }
   const Way& way_of(Direction direction) const { return ways_[static_cast<std::size_t>(direction)]; }

@@ -153,7 +153,7 @@ void Downlink::encode(OpenSlot& slot) {
     *next++ = {carrier.blocks, memory.first(size), carrier.encoded_bytes, static_cast<std::uint8_t>(eaxc)};
     memory = memory.subspan(size);
   }
-  job->settings = &context.settings;
+  job->settings = context.job_settings;
   job->context = {slot.slot, slot.submitter};
   job->run = slot.run;
   job->site = slot.site->index;

@@ -25,7 +25,7 @@ Heartbeats::Heartbeats(const protocol::Settings& settings, NodeId self, node::Ho
     : context_(settings, self, host, 4096, 0, settings.shards),
       liveness_(liveness),
       overhead_(overhead),
-      contacts_(settings.servers),
+      contacts_(settings.most_servers()),
       outbox_(context_, self),
       stranger_(self.index()) {}
 
@@ -170,6 +170,10 @@ void Heartbeats::greet_a_stranger() {
 
 Nanos Heartbeats::on_time(Nanos now) {
   context_.now = now;
+  if (const protocol::Edition* later = context_.later_edition()) {
+    context_.adopt(later->widest);
+    liveness_.meet(context_.settings, later->map);
+  }
   overhead_.store(context_.host.overhead_time(), std::memory_order_relaxed);
   if (is_silent()) {
     liveness_.expect_silence();

@@ -16,10 +16,16 @@ Liveness::Liveness(const protocol::Settings& settings, NodeId self, std::functio
     : settings_(settings),
       self_(self),
       map_(settings),
-      peers_(settings.servers),
-      contacts_(settings.servers),
+      peers_(settings.most_servers()),
+      contacts_(settings.most_servers()),
       stages_(settings.shards),
       progress_(settings.shards) {
+  meet(settings, map_);
+  hurry_ = std::move(hurry);
+}
+
+void Liveness::meet(const protocol::Settings& settings, const protocol::PoolMap& map) {
+  const NodeId self = self_;
   const DealingTree tree(settings.servers);
   for (int other = 0; other < settings.servers; ++other) {
     if (other != self.index() &&
@@ -27,8 +33,7 @@ Liveness::Liveness(const protocol::Settings& settings, NodeId self, std::functio
          tree.may_report_to(other, self.index())))
       add_contact(NodeId::server(other));
   }
-  for (const NodeId standby : map_.standbys_of(self)) add_contact(standby);
-  hurry_ = std::move(hurry);
+  for (const NodeId standby : map.standbys_of(self)) add_contact(standby);
 }
 
 void Liveness::add_contact(NodeId server) {

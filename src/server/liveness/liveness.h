@@ -36,7 +36,10 @@ class Liveness {
   /// `hurry(part)` gives a shard, or after the last of them the heartbeats, a turn at once.
   Liveness(const protocol::Settings& settings, NodeId self, std::function<void(int)> hurry);
 
+  /// That of the start.
   const protocol::PoolMap& map() const { return map_; }
+  /// Makes contacts of the dealers and the standbys.
+  void meet(const protocol::Settings& settings, const protocol::PoolMap& map);
 
   /// The servers that get beacons: this one's partners and dealers, and any other that it has dealt with.
   std::span<const NodeId> contacts() const { return {contacts_.data(), contact_count_.load()}; }

@@ -6,7 +6,7 @@ Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
     : context_(context),
       liveness_(liveness),
       listener_(std::move(listener)),
-      peers_(context.settings.servers) {
+      peers_(context.settings.most_servers()) {
   waiting_.reserve(peers_.size());
   follow_map();
 }
@@ -15,7 +15,7 @@ void Peers::follow_map() {
   const node::KnownMap& known = context_.host.known_map();
   if (const std::uint64_t changes = known.changes(); std::exchange(map_changes_, changes) == changes) return;
   const node::Members members = known.members();
-  for (int index = 0; index < std::ssize(peers_); ++index)
+  for (int index = 0; index < context_.settings.servers; ++index)
     peers_[index].is_idle = members.of(NodeId::server(index)).is_idle();
 }
 

@@ -22,7 +22,11 @@ class Peers {
   Peers(protocol::Context& context, Liveness& liveness, Listener listener);
 
   Liveness& host() { return liveness_; }
-  const protocol::PoolMap& map() const { return liveness_.map(); }
+  const protocol::PoolMap& map() const { return *map_; }
+  void grow(const protocol::PoolMap& map) {
+    map_ = &map;
+    map_changes_ = UINT64_MAX;
+  }
   std::span<const NodeId> contacts() const { return liveness_.contacts(); }
   /// From now on the two exchange beacons.
   void work_with(NodeId server) { liveness_.add_contact(server); }
@@ -87,7 +91,9 @@ class Peers {
 
   protocol::Context& context_;
   Liveness& liveness_;
+  const protocol::PoolMap* map_ = &liveness_.map();
   Listener listener_;
+  /// Another part of the server may make a contact of one that this shard does not know yet.
   std::vector<Peer> peers_;
   std::vector<Peer*> waiting_;  ///< those with a batch
   std::uint64_t version_ = 0;

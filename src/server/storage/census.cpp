@@ -14,10 +14,9 @@ constexpr std::size_t kMostEntries = 2048;
 bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
   const protocol::Settings& settings = context_.settings;
   const auto places = static_cast<std::uint32_t>(settings.users_per_site());
+  if (census.site >= settings.sites) return context_.may_be_behind();
   // "None" from another shard than the site's would pass for the server's word.
-  if (census.site >= settings.sites || settings.shard_of_site(census.site) != context_.shard ||
-      census.first > places)
-    return false;
+  if (settings.shard_of_site(census.site) != context_.shard || census.first > places) return false;
   // A node that has lost the site would take what its successor has had freed for a loss.
   if (releaser_.tenures().of(census.site).upper != upper.index()) {
     releaser_.correct(upper, census.site);

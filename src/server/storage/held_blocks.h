@@ -20,6 +20,8 @@ class HeldBlocks {
     }
   }
 
+  void grow(const protocol::Settings& settings) { sites_.resize(settings.sites); }
+
   HeldBlock* find(const protocol::CopyId& id) const {
     Place* place = place_of(id.user);
     if (place == nullptr) return nullptr;

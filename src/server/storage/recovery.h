@@ -19,6 +19,7 @@ class Recovery {
   bool on_job_done(node::Job& done);
   /// Once a slot.
   void tick();
+  void grow() { use_.resize(context_.settings.sites); }
 
  private:
   struct Wanted : protocol::BlockEntry {

@@ -27,7 +27,13 @@ Nanos Releaser::Upper::in_doubt_from() const { return std::min(heard + kUpperSil
 
 Releaser::Releaser(protocol::Context& context)
     : context_(context), allowance_(kRepeatBytesPerSlot / context.settings.shards) {
-  for (int index = 0; index < context.settings.uppers; ++index) uppers_.emplace_back(context, index);
+  grow();
+}
+
+void Releaser::grow() {
+  tenures_.grow(context_.settings);
+  while (std::ssize(uppers_) < context_.settings.uppers)
+    uppers_.emplace_back(context_, static_cast<int>(uppers_.size()));
 }
 
 Releaser::Upper& Releaser::upper_of(const HeldBlock& block) {

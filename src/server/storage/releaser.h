@@ -16,6 +16,7 @@ namespace ranpool::server {
 class Releaser {
  public:
   explicit Releaser(protocol::Context& context);
+  void grow();
 
   /// Starts the block's timer. The holder that acknowledges it also sends it at once.
   void track(HeldBlock& block);

@@ -48,6 +48,12 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& r
   spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
 }
 
+void Store::grow() {
+  blocks_.grow(context_.settings);
+  bytes_by_upper_.resize(context_.settings.uppers);
+  bytes_by_site_.resize(context_.settings.sites);
+}
+
 bool Store::has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
   const std::size_t limit = context_.settings.held_bytes;
   if (above_mark >= protocol::Settings::kWindow) return false;
@@ -302,9 +308,8 @@ void Store::forget(HeldBlock& block, Boot upper, std::uint64_t call) {
 }
 
 bool Store::on_tenure(NodeId from, const protocol::Tenure& tenure) {
-  if (tenure.site >= context_.settings.sites || tenure.upper != from.index() ||
-      !protocol::is_plausible(tenure.first_slot))
-    return false;
+  if (tenure.site >= context_.settings.sites) return context_.may_be_behind();
+  if (tenure.upper != from.index() || !protocol::is_plausible(tenure.first_slot)) return false;
   const protocol::Tenure last = releaser_.tenures().of(tenure.site);
   if (last.excludes(tenure)) {
     releaser_.correct(from, tenure.site);

@@ -15,6 +15,7 @@ class Store {
  public:
   /// Reads back what earlier lives spooled.
   Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser, spool::HostSpool& spool);
+  void grow();
 
   /// While it is, the server must be silent, and call only `catch_up`.
   bool is_catching_up() const { return !restored_.empty(); }

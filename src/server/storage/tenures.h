@@ -11,9 +11,10 @@ namespace ranpool::server {
 /// it, and a wrong guess costs only time.
 class Tenures {
  public:
-  explicit Tenures(const protocol::Settings& settings) {
+  explicit Tenures(const protocol::Settings& settings) { grow(settings); }
+  void grow(const protocol::Settings& settings) {
     sites_.reserve(settings.sites);
-    for (int site = 0; site < settings.sites; ++site) {
+    for (auto site = static_cast<int>(sites_.size()); site < settings.sites; ++site) {
       const auto upper = static_cast<std::uint16_t>(settings.upper_of_site(site));
       sites_.push_back({{static_cast<std::uint16_t>(site), upper}, upper});
     }

@@ -99,7 +99,7 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
         });
       case protocol::PartnerProbe::kType:
         return for_each_entry<protocol::PartnerProbe>(payload, [&](const auto& probe) {
-          if (!probe.partner || !parts_.peers.knows(probe.partner)) return false;
+          if (!probe.partner || !parts_.peers.knows(probe.partner)) return parts_.context.may_be_behind();
           if (!is_in_window(probe.slot)) return true;
           parts_.peers.work_with(probe.partner);
           parts_.sites.on_probe(*site, probe.slot, probe.partner);

@@ -34,12 +34,14 @@ SITE_KNOBS: dict[str, Word] = {
     "leave": 0,  # the chance that a UE leaves in a slot
     "keeps_ues": 1,  # through a restart, though never through a reboot
     "seq_behind": 0,  # the MAC's mistake: new blocks are numbered this much too low
+    "follows": 1,  # it takes other carriers while it runs
     "dies_in": "",  # the call that would record this: an outcome, `ue_ended` or `air`
     "pauses_in": "",  # the same, once, until it is resumed
 }
 APPLICATION_KNOBS: dict[str, Word] = {
     "sync_slots": 4,  # between syncs; 0 stalls them
     "shared": "",  # a folder: it is then the library's DurableApplication, with a log there for each site
+    "follows": 1,  # it takes other sites and carriers while it runs
     "most_entries": 65536,
     "downlink": 1,  # a block in each slot, for the places in turn
     "blank_slots": 0,  # it asks to be told of them, from its next start on

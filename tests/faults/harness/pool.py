@@ -208,6 +208,23 @@ class Pool:
         self.site, self.upper = self.sites[0], self.uppers[0]
         return new
 
+    def add_host(self, kind: str) -> Node:
+        """For the next node of that kind, which no folder has room for. It has only etcd.yaml and keys."""
+        nodes = {"server": self.servers, "site": self.sites, "upper": self.uppers}[kind]
+        name, first = f"{kind}-{len(nodes)}", nodes[0]
+        host = first.host if first.folder == self.folder else self.network.add_host(name)
+        self.network.announce()
+        node = Node(name, host, 22000 + len(self.nodes), first.is_program)
+        node.knobs = dict(first.knobs)
+        if node.folder != self.folder:
+            node.folder.mkdir(parents=True, exist_ok=True)
+            shutil.copy(self.folder / "etcd.yaml", node.folder)
+        for listed in nodes, self.nodes, self.spares:
+            listed.append(node)
+        if kind == "site":
+            ranpool("keygen", "--out", ROOT / "keys", "--sites", len(self.sites))
+        return node
+
     # The network.
 
     def list_by_name(self, node: Node, name: str) -> None:

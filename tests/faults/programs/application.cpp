@@ -77,7 +77,7 @@ void note_block(const Program& program, std::string_view kind, const upper::Bloc
 
 class Recorder final : public upper::Application {
  public:
-  Recorder(Program& program, Network network) : program_(program), network_(std::move(network)) {}
+  Recorder(Program& program, const Network& network) : program_(program), network_(network) {}
 
   void claim(int /*site*/) override {
     if (now_.claim != 0) return;
@@ -190,7 +190,7 @@ class Recorder final : public upper::Application {
   }
 
   Program& program_;
-  Network network_;
+  const Network& network_;
   Saved now_;
   std::size_t unsynced_ = 0;
   std::random_device random_;
@@ -229,14 +229,15 @@ class SiteRecorder final : public Receiver {
 };
 
 void live(Program& program, const Pool& pool) {
-  Recorder recorder(program, pool.network());
+  Network network = pool.network();
+  Recorder recorder(program, network);
   if (program.text("shared").empty())
-    return pool.run_upper(program.whole("index"), recorder, program.options());
+    return pool.run_upper(program.whole("index"), recorder, program.options(network));
   DurableApplication application(program.text("shared"),
                                  [&](int site) { return std::make_unique<SiteRecorder>(program, site); },
                                  {.sender = &recorder, .checkpoint_bytes = 1 << 16});
   program.note("start");
-  pool.run_upper(program.whole("index"), application, program.options());
+  pool.run_upper(program.whole("index"), application, program.options(network));
   application.finish();
 }
 

@@ -76,6 +76,17 @@ class Program {
     return {.stop = stop_.get_token(), .keys = text("keys"), .state = text("state")};
   }
 
+  /// For a program that keeps `network` up to date, if it `follows`.
+  AttachOptions options(Network& network) const {
+    AttachOptions all = options();
+    if (whole("follows") == 0) return all;
+    all.on_network = [this, &network](const Network& later) {
+      network = later;
+      note("network");
+    };
+    return all;
+  }
+
   /// The harness writes each batch at once, so none is read in part.
   void read_knobs() {
     std::array<char, 4096> bytes;

@@ -207,7 +207,7 @@ class Mac final : public fapi::Site {
   }
 
   Program& program_;
-  Network network_;
+  const Network& network_;
   int first_carrier_;
   std::mt19937_64 dice_;
   bool has_kept_ues_ = false;
@@ -216,10 +216,11 @@ class Mac final : public fapi::Site {
 };
 
 void live(Program& program, const Pool& pool) {
-  Mac mac(program, pool.network());
+  Network network = pool.network();
+  Mac mac(program, network);
   if (program.whole("closes_descriptors") != 0)
     for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(number);
-  pool.run_site(program.whole("index"), mac, program.options());
+  pool.run_site(program.whole("index"), mac, program.options(network));
 }
 
 }  // namespace

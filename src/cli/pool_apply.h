@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+
+namespace ranpool::cli {
+
+struct ApplyOptions {
+  std::filesystem::path file;
+  bool is_stopped = false;
+  bool dry_run = false;
+};
+
+/// `ranpool pool apply`. Throws InputError, and then has changed nothing.
+void apply_configuration(const std::filesystem::path& folder, const ApplyOptions& options);
+
+}  // namespace ranpool::cli

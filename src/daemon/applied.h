@@ -1,0 +1,30 @@
+#pragma once
+
+#include "membership/configuration.h"
+
+/// A folder's copy of the store's configuration, by which its nodes restart while the store is away. All of
+/// these throw InputError, and those that read the store throw as it does.
+namespace ranpool::daemon {
+
+inline constexpr const char* kAppliedFile = "applied.json";
+
+/// Nothing if it has none, or an earlier pool has left it.
+std::optional<membership::Configuration> read_applied(const std::filesystem::path& folder);
+/// Unless it has a later one. Throws std::system_error.
+void save_applied(const std::filesystem::path& folder, const membership::Configuration& configuration);
+/// The store's, which must be of that version at least.
+membership::Configuration fetch_configuration(const std::filesystem::path& folder, std::int64_t epoch,
+                                              std::uint32_t version, const std::stop_token& stop = {});
+
+/// Lays the folder's copy over its deployment. It asks the store, and keeps the answer, only if that copy
+/// does not fit the folder or lacks `node`.
+void take_applied(config::Deployment& deployment, const std::filesystem::path& folder, NodeId node = {});
+/// The same for a command, which always asks the store, and keeps nothing.
+void take_newest(config::Deployment& deployment, const std::filesystem::path& folder);
+/// Fills a folder that has an etcd.yaml and no network.yaml from the store. Does nothing to any other.
+void furnish(const std::filesystem::path& folder);
+
+/// The nodes that a configuration has added are spares, until the map gives them addresses.
+void add_spares(live::AddressBook& book, const protocol::Settings& settings);
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <stop_token>
+
+#include "config/deployment.h"
+#include "live/news.h"
+#include "node/known_map.h"
+#include "protocol/edition.h"
+
+namespace ranpool::daemon {
+
+/// Fetches later versions of the configuration for a running process, and keeps them for its nodes.
+class Editions {
+ public:
+  /// The arguments outlive it, and it outlives the nodes.
+  Editions(const std::filesystem::path& folder, const config::Deployment& at_start, node::KnownMap& known_map,
+           live::News& news)
+      : folder_(folder), at_start_(at_start), known_map_(known_map), news_(news) {}
+
+  /// On the follower's thread. Throws if the store lacks that version, or the nodes cannot follow it.
+  const protocol::Settings& take(std::uint32_t version, const std::stop_token& stop);
+  const config::Deployment& newest() const { return editions_.empty() ? at_start_ : newest_; }
+
+ private:
+  const std::filesystem::path& folder_;
+  const config::Deployment& at_start_;
+  node::KnownMap& known_map_;
+  live::News& news_;
+  config::Deployment newest_;
+  std::deque<protocol::Edition> editions_;
+};
+
+}  // namespace ranpool::daemon
