@@ -249,6 +249,20 @@ groups:
         annotations:
           summary: "{{ $labels.node }} drops forged, damaged or replayed datagrams"
           description: "A wrong key, a damaged link or an attack. Capture on the node's port to see the source."
+      - alert: RanpoolKeysBehind
+        expr: ranpool_key_version{kind!="site"} < on (job) group_left max by (job) (ranpool_key_version)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has older keys than other nodes"
+          description: "It may accept a revoked key, or be cut off. Copy the newest `master` to its host."
+      - alert: RanpoolKeyFileRefused
+        expr: ranpool_key_file_refused > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} refuses its key file"
+          description: "Its log says why. Copy the newest file to its host before it restarts."
       - alert: RanpoolOutOfMemory
         expr: (rate(ranpool_out_of_memory_total[1m]) or irate(ranpool_out_of_memory_total[3m])) > 0
         labels: {severity: ticket}

@@ -13,5 +13,3 @@ Code that was built, measured and left out. The files here are not compiled.
 `memif_starts.patch` saves the rig's servers [under 1 us a carrier-slot](../roofline.md), and applies to commit 948093af. It was held back while a safety finding of the search was untraced.
 
 `slot_path.patch`, `faster_receiver.patch` and `tdd_admission.patch` are [speed work that did not land](../speed-left-out.md). They apply to the commit "Prove by views, run on through clock steps, and infer nothing from sheets".
-
-`pool_apply.patch` changes a running pool's configuration, and `key_rotation.patch` rotates and revokes keys. Each applies to commit fbe913ef, and has its own tests and journal entry. They wait for a full CI run and for a tester who did not write them.

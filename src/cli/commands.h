@@ -11,6 +11,7 @@ void add_run_command(CLI::App& app, ExitStatus& status);
 void add_node_commands(CLI::App& app, ExitStatus& status);
 void add_salvage(CLI::App& app, ExitStatus& status);
 void add_pool_commands(CLI::App& app);
+void add_key_commands(CLI::App& app, ExitStatus& status);
 void add_operator_commands(CLI::App& app);
 void add_codec_commands(CLI::App& app, ExitStatus& status);
 void add_receive_command(CLI::App& codec, ExitStatus& status);
@@ -29,6 +30,7 @@ inline void add_commands(CLI::App& app, ExitStatus& status) {
   add_node_commands(app, status);
   add_salvage(app, status);
   add_pool_commands(app);
+  add_key_commands(app, status);
   add_operator_commands(app);
   add_codec_commands(app, status);
   add_bench_commands(app);

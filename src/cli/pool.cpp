@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/pool_apply.h"
-#include "daemon/applied.h"
+#include "cli/pool_folder.h"
 #include "daemon/process_facts.h"
 #include "membership/map_store.h"
 #include "rig/check/run_facts.h"
@@ -32,25 +32,6 @@ struct Options {
   bool shared = false;
   bool json = false;
   ApplyOptions apply;
-};
-
-struct Pool {
-  explicit Pool(const std::filesystem::path& folder) {
-    daemon::furnish(folder);
-    config::Deployment deployment =
-        !exists(folder / rig::kScenarioFile) && exists(folder / config::kDeploymentFile)
-            ? config::read_deployment(folder)
-            : config::Deployment{.settings = rig::read_scenario(folder).settings};
-    daemon::take_newest(deployment, folder);
-    settings = deployment.settings;
-    if (!exists(folder / rig::kAddressBookFile)) return;
-    book = live::read_address_book(folder / rig::kAddressBookFile);
-    daemon::add_spares(book, settings);
-    daemon::take_from_book(settings, book, daemon::read_dealing(folder, book.epoch));
-  }
-
-  protocol::Settings settings;
-  live::AddressBook book;
 };
 
 /// Whether the facts of other hosts' nodes may have come with a copy of the folder. Those stand still, while

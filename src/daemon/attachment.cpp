@@ -58,7 +58,7 @@ live::WallNanos Attachment::nap() const {
   return live::Timebase(0, book_->time_scale).wall_span(live::Idler::kNap);
 }
 
-std::vector<live::Port*> Attachment::open_ports(node::Counters& counters, const node::Keyring& keys) {
+std::vector<live::Port*> Attachment::open_ports(node::Counters& counters, const node::HeldKeys& keys) {
   ports_ = make_ports(counters);
   std::vector<live::Port*> ports(ports_.size());
   std::ranges::transform(ports_, ports.begin(), &std::unique_ptr<live::Port>::get);

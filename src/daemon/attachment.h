@@ -31,7 +31,7 @@ class Attachment {
   live::Routes& routes() { return routes_; }
 
   /// Once, for any process but the switch. `keys` are those of a node that is started by hand.
-  std::vector<live::Port*> open_ports(node::Counters& counters, const node::Keyring& keys);
+  std::vector<live::Port*> open_ports(node::Counters& counters, const node::HeldKeys& keys);
   /// All but the nodes and their counters, once the ports are open.
   ops::NetworkWatch::Subject to_watch();
   /// Before whatever a subclass lent the ports goes.

@@ -92,6 +92,16 @@ Attendant::Attendant(const Process& process)
     process_.network.all_counters.push_back(&process.memory.counters(node));
   network_.emplace(process_.network);
   saving_.emplace([this](bool last) { look_after(last); });
+  publish_keys();
+  reading_keys_.emplace([this](bool last) {
+    if (last) return;
+    process_.keys.look(process_.news);
+    publish_keys();
+  });
+}
+
+void Attendant::publish_keys() const {
+  if (monitor_.metrics() != nullptr) monitor_.metrics()->set_keys(process_.keys.reports());
 }
 
 Archivist::Limits Attendant::history_limits() const {

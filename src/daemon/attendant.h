@@ -7,6 +7,7 @@
 #include "daemon/map_following.h"
 #include "daemon/state_file.h"
 #include "live/name_watch.h"
+#include "ops/key_watch.h"
 #include "ops/monitor.h"
 #include "ops/network_watch.h"
 
@@ -43,6 +44,7 @@ class Attendant {
     const std::map<NodeId, node::FolderId>& folder_ids;
     live::News& news;
     Editions& editions;
+    ops::KeyWatch& keys;
   };
 
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
@@ -68,6 +70,7 @@ class Attendant {
   const protocol::Settings& take_configuration(std::uint32_t version, const std::stop_token& stop);
   void welcome(const membership::Roster& roster);
   void publish_spares(const membership::Roster& roster) const;
+  void publish_keys() const;
   void tell_of_start();
   void look_for_names();
   void learn_dealing();
@@ -99,6 +102,8 @@ class Attendant {
   history::SyncPatience patience_;
   history::Syncer syncer_{patience_};
   std::optional<ops::Chore> saving_;
+  /// Apart, so that a disk that holds up the facts holds up no revocation.
+  std::optional<ops::Chore> reading_keys_;
 };
 
 }  // namespace ranpool::daemon

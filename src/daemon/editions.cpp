@@ -23,6 +23,7 @@ const protocol::Settings& Editions::take(std::uint32_t version, const std::stop_
   } catch (const std::runtime_error& error) {
     news_.post({true, fmt::format("its next start will have an old configuration: {}", error.what())});
   }
+  keys_.cover(edition.exact.sites);
   known_map_.publish(edition);
   const protocol::Settings& now = edition.exact;
   news_.post(

@@ -6,6 +6,7 @@
 #include "config/deployment.h"
 #include "live/news.h"
 #include "node/known_map.h"
+#include "ops/key_watch.h"
 #include "protocol/edition.h"
 
 namespace ranpool::daemon {
@@ -15,8 +16,8 @@ class Editions {
  public:
   /// The arguments outlive it, and it outlives the nodes.
   Editions(const std::filesystem::path& folder, const config::Deployment& at_start, node::KnownMap& known_map,
-           live::News& news)
-      : folder_(folder), at_start_(at_start), known_map_(known_map), news_(news) {}
+           ops::KeyWatch& keys, live::News& news)
+      : folder_(folder), at_start_(at_start), known_map_(known_map), keys_(keys), news_(news) {}
 
   /// On the follower's thread. Throws if the store lacks that version, or the nodes cannot follow it.
   const protocol::Settings& take(std::uint32_t version, const std::stop_token& stop);
@@ -26,6 +27,7 @@ class Editions {
   const std::filesystem::path& folder_;
   const config::Deployment& at_start_;
   node::KnownMap& known_map_;
+  ops::KeyWatch& keys_;
   live::News& news_;
   config::Deployment newest_;
   std::deque<protocol::Edition> editions_;

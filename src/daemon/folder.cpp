@@ -22,11 +22,7 @@ node::Keyring read_keys(std::span<const fs::path> files, std::span<const NodeId>
     for (std::string word; !nodes.empty() && file >> word; nodes = nodes.subspan(1)) {
       const std::optional<node::Key> key = node::key_from_hex(word);
       if (!key) throw InputError(path.string() + ": a key is 32 hexadecimal digits");
-      if (nodes.front().kind() != NodeKind::kSite) {
-        keys = node::Keyring::derive(*key, site_count);
-        keys.added = [master = *key](int site) { return node::derive_site_key(master, site); };
-        return keys;
-      }
+      if (nodes.front().kind() != NodeKind::kSite) return node::Keyring::derive(*key, site_count);
       keys.sites[nodes.front().index()] = *key;
     }
   }

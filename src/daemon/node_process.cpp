@@ -50,7 +50,7 @@ NodeProcess::NodeProcess(const Role& role)
       deployment_(role.deployment),
       stop_(options_.stop != nullptr ? *options_.stop : stop_signal()),
       book_(read_book(options_, deployment_)),
-      keys_(options_.supervised ? node::Keyring{} : keys_by_hand(options_, deployment_, book_)),
+      keys_(options_.supervised ? ops::KeyWatch({}) : keys_by_hand(options_, deployment_, book_)),
       attachment_(role.attach(book_)),
       state_(options_.supervised ? StateFile{live::Descriptor(options_.handed.memory)}
                                  : open_state(role, book_)),
@@ -72,13 +72,6 @@ NodeProcess::NodeProcess(const Role& role)
     disk_.reset(new live::FileDisk(std::move(*disk)));
   }
   keep_folder_ids();
-  // Anyone can name a site in an envelope, and must not make the node derive keys by that.
-  if (keys_.added) {
-    keys_.added = [this, of_any = keys_.added](int site) {
-      const protocol::Edition* edition = known_map_.edition();
-      return edition != nullptr && site < edition->exact.sites ? of_any(site) : std::nullopt;
-    };
-  }
   // So that top and perf tell the nodes apart.
   if (options_.stop == nullptr) prctl(PR_SET_NAME, ("ranpool-" + options_.node.kind_name()).c_str());
 }
@@ -103,13 +96,12 @@ void NodeProcess::keep_folder_ids() {
 }
 
 live::Environment NodeProcess::environment() {
-  live::Environment process{&memory_.counters(nodes_.front()), keys_, cpus_};
+  live::Environment process{&memory_.counters(nodes_.front()), keys_.held(), cpus_};
   process.fingerprint = protocol::fingerprint_of(deployment_.settings);
-  process.ports = attachment_->open_ports(*process.counters, keys_);
+  process.ports = attachment_->open_ports(*process.counters, keys_.held());
   if (options_.supervised) {
     const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
     process.keys = read_keys(files, nodes_, deployment_.settings.sites);
-    process.keys.added = {};
   }
   return process;
 }
@@ -241,7 +233,7 @@ void NodeProcess::run_by_hand(const Runtime& runtime) {
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
                        state_, spool_claim_.trouble, attachment_->to_watch(), attachment_->routes(),
-                       known_map_, turns_, folder_ids_, news_, editions_});
+                       known_map_, turns_, folder_ids_, news_, editions_, keys_});
   bool is_replaced = false;
   {
     const live::Timebase timebase = wait_for_start(runtime);
@@ -274,7 +266,7 @@ live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
   const live::Instant now = live::read_clocks();
   const live::Timebase timebase(
       options_.supervised ? memory_.epoch() + now.wall - now.monotonic : book_.epoch, book_.time_scale);
-  node::Sealer sealer(keys_);
+  node::Sealer sealer(keys_.held());
   const auto wait_left = [&] {
     // The pool has begun, whatever this host's clock says, and will tell the time.
     const bool has_begun = !options_.supervised && attachment_->hears_pool(sealer);

@@ -9,6 +9,7 @@
 #include "daemon/state_file.h"
 #include "live/environment.h"
 #include "live/hosted_node.h"
+#include "ops/key_watch.h"
 
 namespace ranpool::daemon {
 
@@ -52,7 +53,7 @@ class NodeProcess {
   config::Deployment& deployment_;
   const std::atomic<bool>& stop_;
   live::AddressBook book_;
-  node::Keyring keys_;
+  ops::KeyWatch keys_;
   std::unique_ptr<Attachment> attachment_;
   StateFile state_;
   NodeMemory memory_;

@@ -17,7 +17,6 @@
 #include "daemon/state/node_memory.h"
 #include "daemon/state_file.h"
 #include "membership/map_store.h"
-#include "ops/key_files.h"
 #include "protocol/fingerprint.h"
 
 namespace ranpool::daemon {
@@ -175,10 +174,10 @@ std::vector<live::Address> listening_addresses(const live::AddressBook& book, No
   return addresses;
 }
 
-node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
+ops::KeyWatch keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
                            const live::AddressBook& book) {
   // The switch passes on sealed datagrams, and reads no key.
-  if (options.node.kind() == NodeKind::kSwitch) return {};
+  if (options.node.kind() == NodeKind::kSwitch) return ops::KeyWatch({});
   const live::Address address = book.nodes.at(options.node);
   const bool is_dpdk = deployment.transport == config::Transport::kDpdk;
   const bool is_exposed = is_dpdk || !address.is_loopback();
@@ -188,13 +187,13 @@ node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment&
                     "and name their folder with --keys",
                     options.node.name(), is_dpdk ? "a DPDK device" : address.text()));
   }
-  const std::vector<NodeId> nodes = hosted_nodes(book, options.node);
-  std::vector<fs::path> files;
-  for (const NodeId node : nodes) {
-    files.push_back(ops::key_file(options.keys.empty() ? options.folder / kKeyFolder : options.keys, node));
-    if (is_exposed) ops::require_private(files.back());
-  }
-  return read_keys(files, nodes, deployment.settings.sites).bound_to(book.epoch);
+  // A program on the library may change its working folder later.
+  return ops::KeyWatch(
+      {.folder = fs::absolute(options.keys.empty() ? options.folder / kKeyFolder : options.keys),
+       .nodes = hosted_nodes(book, options.node),
+       .site_count = deployment.settings.sites,
+       .epoch = book.epoch,
+       .must_be_private = is_exposed});
 }
 
 std::string describe_duration(const config::Deployment& deployment) {

@@ -3,7 +3,7 @@
 #include "config/deployment.h"
 #include "daemon/node_options.h"
 #include "live/address_book.h"
-#include "node/keys.h"
+#include "ops/key_watch.h"
 
 /// What is checked before a node that is started by hand opens a socket. All throw InputError.
 namespace ranpool::daemon {
@@ -21,7 +21,7 @@ void require_one_domain(const live::AddressBook& book, const protocol::Settings&
 std::vector<NodeId> hosted_nodes(const live::AddressBook& book, NodeId node);
 std::vector<live::Address> listening_addresses(const live::AddressBook& book, NodeId node);
 /// Beyond loopback, and under DPDK, only keys that are named with --keys and are private will do.
-node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
+ops::KeyWatch keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
                            const live::AddressBook& book);
 
 /// Makes those checks, and says what the node would do. It binds, sends and writes nothing.

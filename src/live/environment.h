@@ -8,7 +8,7 @@
 #include "live/port.h"
 #include "live/routes.h"
 #include "node/counters.h"
-#include "node/keys.h"
+#include "node/held_keys.h"
 #include "node/nonces.h"
 
 namespace ranpool::live {
@@ -16,7 +16,7 @@ namespace ranpool::live {
 /// What a runtime needs of its process.
 struct Environment {
   node::Counters* counters = nullptr;  ///< its first node's, which count what the kernel refuses to send
-  node::Keyring keys;
+  node::HeldKeys keys;
   /// A CPU of its own for each thread, which then polls. With none, threads sleep and go anywhere.
   std::vector<int> cpus;
   /// One for each of a server's queues, and otherwise one.

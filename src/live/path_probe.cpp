@@ -26,7 +26,7 @@ bool looks_like_probe(const Received& one) {
 
 }  // namespace
 
-PathProbe::PathProbe(Port& port, Options options, const node::Keyring& keys, node::Counters& counters)
+PathProbe::PathProbe(Port& port, Options options, const node::HeldKeys& keys, node::Counters& counters)
     : port_(&port),
       options_(std::move(options)),
       sealer_(keys),

@@ -53,7 +53,7 @@ class PathProbe final : public Port {
   };
 
   /// `port` and `counters` outlive it.
-  PathProbe(Port& port, Options options, const node::Keyring& keys, node::Counters& counters);
+  PathProbe(Port& port, Options options, const node::HeldKeys& keys, node::Counters& counters);
 
   /// Of peers that have been heard lately. Any thread may call these three.
   std::vector<Path> faulty_paths() const;

@@ -46,7 +46,7 @@ HttpClient::Reply HttpClient::post(const Request& request, const std::stop_token
   if (multi == nullptr || easy == nullptr) throw std::bad_alloc();
 
   curl_easy_setopt(easy, CURLOPT_URL, request.url.c_str());
-  curl_easy_setopt(easy, CURLOPT_POSTFIELDS, request.body.c_str());
+  if (!request.body.empty()) curl_easy_setopt(easy, CURLOPT_POSTFIELDS, request.body.c_str());
   if (!request.token.empty()) curl_easy_setopt(easy, CURLOPT_HTTPHEADER, headers.get());
   // A proxy that the environment names for other purposes must not see the credentials.
   curl_easy_setopt(easy, CURLOPT_PROXY, "");

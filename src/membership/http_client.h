@@ -5,12 +5,12 @@
 
 namespace ranpool::membership {
 
-/// Posts to etcd's JSON gateway through libcurl, and keeps the connection between requests.
+/// Asks etcd's JSON gateway, or a node, through libcurl, and keeps the connection between requests.
 class HttpClient {
  public:
   struct Request {
     std::string url;
-    std::string body;
+    std::string body;  ///< with none, the request is a GET
     std::string token;
     Millis limit;
     /// For a reply that never ends: whether what has come so far is enough. Running out of time is then no

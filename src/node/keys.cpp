@@ -11,7 +11,6 @@
 #include "base/ids.h"
 
 namespace ranpool::node {
-namespace {
 
 Key derive_key(const Key& master, const std::string& label) {
   std::array<std::uint8_t, EVP_MAX_MD_SIZE> digest{};
@@ -24,8 +23,6 @@ Key derive_key(const Key& master, const std::string& label) {
   std::copy_n(digest.begin(), key.size(), key.begin());
   return key;
 }
-
-}  // namespace
 
 Key random_key() {
   Key key{};
@@ -52,11 +49,16 @@ std::optional<Key> key_from_hex(std::string_view hex) {
   return key;
 }
 
-Key derive_site_key(const Key& master, int site) { return derive_key(master, NodeId::site(site).name()); }
+Key derive_pool_key(const Key& master) { return derive_key(master, "pool"); }
+
+Key derive_site_key(const Key& master, int site, int revocations) {
+  const std::string name = NodeId::site(site).name();
+  return derive_key(master, revocations == 0 ? name : name + " revoked " + std::to_string(revocations));
+}
 
 Keyring Keyring::derive(const Key& master, int site_count) {
   Keyring keys;
-  keys.pool = derive_key(master, "pool");
+  keys.pool = derive_pool_key(master);
   for (int site = 0; site < site_count; ++site) keys.sites[site] = derive_site_key(master, site);
   return keys;
 }
@@ -66,11 +68,6 @@ Keyring Keyring::bound_to(std::int64_t epoch) const {
   Keyring keys;
   if (pool) keys.pool = derive_key(*pool, label);
   for (const auto& [site, key] : sites) keys.sites[site] = derive_key(key, label);
-  if (!added) return keys;
-  keys.added = [unbound = added, label](int site) {
-    const std::optional<Key> key = unbound(site);
-    return key ? derive_key(*key, label) : key;
-  };
   return keys;
 }
 

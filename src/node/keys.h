@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,8 +21,6 @@ std::optional<Key> key_from_hex(std::string_view hex);
 struct Keyring {
   std::optional<Key> pool;
   std::map<int, Key> sites;
-  /// Of a site that has been added since, if the pool has it by now. From any thread.
-  std::function<std::optional<Key>(int site)> added = {};
 
   /// Every key of a network, as servers and upper nodes hold them.
   static Keyring derive(const Key& master, int site_count);
@@ -31,6 +28,10 @@ struct Keyring {
   Keyring bound_to(std::int64_t epoch) const;
 };
 
-Key derive_site_key(const Key& master, int site);
+/// The first half of HMAC-SHA-256.
+Key derive_key(const Key& master, const std::string& label);
+Key derive_pool_key(const Key& master);
+/// Each revocation gives the site a key that its earlier ones say nothing of.
+Key derive_site_key(const Key& master, int site, int revocations = 0);
 
 }  // namespace ranpool::node

@@ -24,9 +24,9 @@ Gmac::Tag tag_of(Gmac& subkey, const Nonce& nonce, Bytes datagram) {
 
 // An office node has two subkeys for each site that it talks with, one each way, and one for each other
 // office node. A site has its own, its upper node's, and those of up to six servers. Too few would only cost
-// time.
-std::size_t subkeys_needed(const Keyring& keys) {
-  return (keys.added ? 512 : 64) + keys.sites.size() * (keys.pool ? 3 : 8);
+// time. An office node has room for sites that are added later.
+std::size_t subkeys_needed(const HeldKeys& keys) {
+  return keys.of_pool().used != nullptr ? 512 + keys.site_count() * 3 : 64 + keys.site_count() * 8;
 }
 
 std::optional<Envelope> envelope_of_sealed(Bytes datagram) {
@@ -36,34 +36,22 @@ std::optional<Envelope> envelope_of_sealed(Bytes datagram) {
 
 }  // namespace
 
-Sealer::Sealer(const Keyring& keys, std::shared_ptr<NonceSource> nonces)
-    : added_(keys.added), subkeys_(subkeys_needed(keys)), nonces_(std::move(nonces)) {
-  if (keys.pool) pool_ = std::make_unique<ParentKey>(*keys.pool);
-  if (!keys.sites.empty()) sites_.resize(keys.sites.rbegin()->first + 1);
-  for (const auto& [site, key] : keys.sites) sites_[site] = std::make_unique<ParentKey>(key);
-}
+Sealer::Sealer(HeldKeys keys, std::shared_ptr<NonceSource> nonces)
+    : keys_(std::move(keys)),
+      subkeys_(subkeys_needed(keys_)),
+      nonces_(std::move(nonces)),
+      uses_other_key_(std::size_t{1} << 8 * sizeof(NodeId)) {}
 
-ParentKey* Sealer::key_of_added(int site) {
-  const std::optional<Key> key = added_ ? added_(site) : std::nullopt;
-  if (!key) return nullptr;
-  if (site >= std::ssize(sites_)) sites_.resize(site + 1);
-  return (sites_[site] = std::make_unique<ParentKey>(*key)).get();
-}
-
-ParentKey* Sealer::key_of(const Envelope& envelope) {
+[[gnu::always_inline]] inline HeldKeys::Pair Sealer::keys_of(const Envelope& envelope) const {
   // A site's key covers what it sends to the office, and what is sent to it alone. Otherwise it could sign as
   // a server, by naming its site as one receiver and its victim as the other.
   if (envelope.also_to.kind() == NodeKind::kSite ||
       (envelope.to.kind() == NodeKind::kSite &&
        (envelope.also_to || envelope.from.kind() == NodeKind::kSite))) {
-    return nullptr;
+    return {};
   }
-  for (const NodeId node : {envelope.from, envelope.to}) {
-    if (node.kind() != NodeKind::kSite) continue;
-    const auto site = static_cast<std::size_t>(node.index());
-    return site < sites_.size() && sites_[site] ? sites_[site].get() : key_of_added(node.index());
-  }
-  return pool_.get();
+  if (envelope.from.kind() == NodeKind::kSite) return keys_.of_site(envelope.from.index());
+  return envelope.to.kind() == NodeKind::kSite ? keys_.of_site(envelope.to.index()) : keys_.of_pool();
 }
 
 Nonce Sealer::next_nonce() {
@@ -82,7 +70,7 @@ Gmac& Sealer::derive(const SubkeyCache::Name& name) {
 
 bool Sealer::seal(MutableBytes datagram) {
   const std::optional<Envelope> envelope = envelope_of_sealed(datagram);
-  ParentKey* key = envelope ? key_of(*envelope) : nullptr;
+  const Key* key = envelope ? keys_of(*envelope).used : nullptr;
   if (key == nullptr) return false;
   const Nonce nonce = next_nonce();
   WireWriter(&datagram[kSeriesOffset]).put(nonce.series);
@@ -99,17 +87,34 @@ bool Sealer::seal(MutableBytes datagram) {
   return true;
 }
 
-std::optional<Envelope> Sealer::open(Bytes datagram) {
-  const std::optional<Envelope> envelope = envelope_of_sealed(datagram);
-  ParentKey* key = envelope ? key_of(*envelope) : nullptr;
-  if (key == nullptr) return std::nullopt;
+[[gnu::always_inline]] inline bool Sealer::is_sealed_with(const Key* key, const Envelope& envelope,
+                                                          Bytes datagram) {
   const Nonce nonce = nonce_of(datagram);
-
-  const SubkeyCache::Name name{key, nonce.salt, envelope->life, envelope->from};
+  const SubkeyCache::Name name{key, nonce.salt, envelope.life, envelope.from};
   Gmac* kept = subkeys_.find(name);
   const Gmac::Tag tag = tag_of(kept != nullptr ? *kept : derive(name), nonce, datagram);
-  if (CRYPTO_memcmp(tag.data(), datagram.last(kTagBytes).data(), kTagBytes) != 0) return std::nullopt;
+  if (CRYPTO_memcmp(tag.data(), datagram.last(kTagBytes).data(), kTagBytes) != 0) return false;
   if (kept == nullptr) subkeys_.keep();
+  return true;
+}
+
+bool Sealer::is_sealed_with_either(HeldKeys::Pair keys, const Envelope& envelope, Bytes datagram) {
+  auto [first, second] = keys;
+  if (uses_other_key_[envelope.from.raw()]) std::swap(first, second);
+  if (is_sealed_with(first, envelope, datagram)) return true;
+  if (!is_sealed_with(second, envelope, datagram)) return false;
+  uses_other_key_[envelope.from.raw()].flip();
+  return true;
+}
+
+std::optional<Envelope> Sealer::open(Bytes datagram) {
+  // Returned in place: a copy would wait for the narrow stores that have just filled it.
+  std::optional<Envelope> envelope = envelope_of_sealed(datagram);
+  const HeldKeys::Pair keys = envelope ? keys_of(*envelope) : HeldKeys::Pair{};
+  const bool is_genuine = envelope && keys.used != nullptr &&
+                          (keys.also_accepted == nullptr ? is_sealed_with(keys.used, *envelope, datagram)
+                                                         : is_sealed_with_either(keys, *envelope, datagram));
+  if (!is_genuine) envelope.reset();
   return envelope;
 }
 

@@ -5,19 +5,19 @@
 #include <vector>
 
 #include "node/envelope.h"
-#include "node/keys.h"
+#include "node/held_keys.h"
 #include "node/nonces.h"
 #include "node/subkeys.h"
 
 namespace ranpool::node {
 
 /// Writes and verifies the keyed check of datagrams: AES-128-GMAC over all that precedes the tag, under a
-/// subkey for the sender, its life and its salt. One thread at a time uses one. No call allocates, but the
-/// first for a site that has been added.
+/// subkey for the sender, its life and its salt. One thread at a time uses one, and no call allocates.
 class Sealer {
  public:
-  /// Those that seal for one node should share `nonces`, though it is safe not to.
-  explicit Sealer(const Keyring& keys, std::shared_ptr<NonceSource> nonces = std::make_shared<NonceSource>());
+  /// Those that seal for one node should share `nonces`, though it is safe not to. It follows `keys` as they
+  /// change.
+  explicit Sealer(HeldKeys keys, std::shared_ptr<NonceSource> nonces = std::make_shared<NonceSource>());
 
   /// `datagram` is an envelope, messages, and kTagBytes of room. Fills in the nonce and the tag. False if it
   /// has no valid envelope or its key is not held.
@@ -30,19 +30,21 @@ class Sealer {
   std::uint64_t derivations() const { return derivations_; }
 
  private:
-  ParentKey* key_of(const Envelope& envelope);
-  ParentKey* key_of_added(int site);
+  HeldKeys::Pair keys_of(const Envelope& envelope) const;
+  bool is_sealed_with(const Key* key, const Envelope& envelope, Bytes datagram);
+  bool is_sealed_with_either(HeldKeys::Pair keys, const Envelope& envelope, Bytes datagram);
   Nonce next_nonce();
   Gmac& derive(const SubkeyCache::Name& name);
 
-  std::unique_ptr<ParentKey> pool_;
-  std::vector<std::unique_ptr<ParentKey>> sites_;
-  decltype(Keyring::added) added_;
+  HeldKeys keys_;
   SubkeyCache subkeys_;
   std::uint64_t derivations_ = 0;
   std::shared_ptr<NonceSource> nonces_;
   Nonce next_;
   std::uint64_t left_in_series_ = 0;
+  /// By sender, in a rotation: its last datagram had the key that we do not send with. That one is then tried
+  /// first, so a datagram still costs one tag.
+  std::vector<bool> uses_other_key_;
 };
 
 /// What lies between the envelope and the tag of a datagram that `open` accepted.

@@ -13,8 +13,15 @@ namespace ranpool::node {
 // The CMAC of one whole block is AES(block ^ K1) (SP 800-38B, 6.2). OpenSSL's own CMAC allocates when it is
 // given its key again, and up to 3.0.2 does not start afresh when it is not.
 ParentKey::ParentKey(const Key& key) : aes_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  if (!aes_ || EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, key.data(), nullptr) != 1) {
+  if (!aes_ || EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, nullptr, nullptr) != 1) {
     throw std::runtime_error("OpenSSL could not set up AES-128");
+  }
+  set_key(key);
+}
+
+void ParentKey::set_key(const Key& key) {
+  if (EVP_EncryptInit_ex(aes_.get(), nullptr, nullptr, key.data(), nullptr) != 1) {
+    throw std::runtime_error("OpenSSL could not expand a key");
   }
   std::uint64_t high = 0;
   std::uint64_t low = 0;
@@ -65,7 +72,8 @@ Gmac* SubkeyCache::find(const Name& name) const {
 Gmac& SubkeyCache::try_out(const Name& name) {
   Entry& spare = entries_[spare_];
   spare.name = name;
-  spare.gmac->set_key(name.parent->derive(name.sender, name.life, name.salt));
+  if (std::exchange(expanded_, name.parent) != name.parent) parent_.set_key(*name.parent);
+  spare.gmac->set_key(parent_.derive(name.sender, name.life, name.salt));
   return *spare.gmac;
 }
 

@@ -15,7 +15,9 @@ class ParentKey {
  public:
   explicit ParentKey(const Key& key);
 
-  /// By NIST SP 800-108's counter mode with AES-CMAC. It does not allocate.
+  /// Neither of these allocates.
+  void set_key(const Key& key);
+  /// By NIST SP 800-108's counter mode with AES-CMAC.
   Key derive(NodeId sender, Life life, std::uint64_t salt);
 
  private:
@@ -30,7 +32,7 @@ class ParentKey {
 class SubkeyCache {
  public:
   struct Name {
-    ParentKey* parent = nullptr;
+    const Key* parent = nullptr;  ///< which stays there, unchanged, for as long as the cache does
     std::uint64_t salt = 0;
     Life life = 0;
     NodeId sender;
@@ -59,6 +61,8 @@ class SubkeyCache {
   std::vector<Entry> entries_;  ///< a ring, in which the oldest follows the spare
   std::size_t spare_ = 0;
   std::vector<Entry*> buckets_;
+  ParentKey parent_{Key{}};
+  const Key* expanded_ = nullptr;  ///< in `parent_`
 };
 
 }  // namespace ranpool::node

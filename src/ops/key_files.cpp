@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
-
-#include <fstream>
+#include <sys/file.h>
 
 #include "base/error.h"
 #include "live/durable_file.h"
@@ -15,21 +13,28 @@ namespace {
 
 namespace fs = std::filesystem;
 
-node::Key read_key(const fs::path& file) {
-  std::string word;
-  if (!(std::ifstream(file) >> word)) throw InputError(file.string() + ": cannot read a key from it");
-  const std::optional<node::Key> key = node::key_from_hex(word);
-  if (!key) throw InputError(file.string() + ": a key is 32 hexadecimal digits");
-  return *key;
+constexpr const char* kOfAnotherMaster = " was made from a master key that is not in this folder";
+
+live::Descriptor lock(const fs::path& folder) {
+  live::Descriptor held(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (held.number() < 0)
+    throw InputError(fmt::format("{}: {}", folder.string(), std::generic_category().message(errno)));
+  // Some network file systems lock no folder.
+  if (flock(held.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    throw InputError(folder.string() + ": another command is changing these keys");
+  return held;
 }
 
-void write_key(const fs::path& file, const node::Key& key) {
-  const std::string what = "cannot write " + file.string();
-  const live::Descriptor out(
-      live::checked(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), what));
-  const std::string line = node::to_hex(key) + '\n';
-  live::checked(write(out.number(), line.data(), line.size()) == std::ssize(line) ? 0 : -1, what);
-  live::checked(fdatasync(out.number()), what);
+std::map<int, KeyFile> read_sites(const fs::path& folder, const KeyFile& master) {
+  std::map<int, KeyFile> sites;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    const std::optional<NodeId> node = NodeId::parse(entry.path().filename().string());
+    if (!node || node->kind() != NodeKind::kSite) continue;
+    const KeyFile& found = sites[node->index()] = KeyFile::read(entry);
+    if (found.version >= master.version && found != master.of_site(node->index()))
+      throw InputError(entry.path().string() + kOfAnotherMaster);
+  }
+  return sites;
 }
 
 }  // namespace
@@ -43,23 +48,65 @@ int generate_keys(const fs::path& folder, int sites) {
   if (fs::create_directories(folder, error)) fs::permissions(folder, fs::perms::owner_all);
   if (error) throw InputError(fmt::format("{}: {}", folder.string(), error.message()));
 
+  const live::Descriptor locked = lock(folder);
   const fs::path master_file = folder / kMasterKeyFile;
   const bool had_master = fs::exists(master_file);
-  const node::Key master = had_master ? read_key(master_file) : node::random_key();
-  std::vector<std::pair<fs::path, node::Key>> missing;
+  const KeyFile master = had_master ? KeyFile::read(master_file) : KeyFile{.key = node::random_key()};
+  std::vector<std::pair<fs::path, KeyFile>> missing;
   if (!had_master) missing.emplace_back(master_file, master);
   for (int site = 0; site < sites; ++site) {
     const fs::path file = key_file(folder, NodeId::site(site));
-    const node::Key key = node::derive_site_key(master, site);
+    const KeyFile keys = master.of_site(site);
     if (!fs::exists(file)) {
-      missing.emplace_back(file, key);
-    } else if (read_key(file) != key) {
-      throw InputError(file.string() + " was made from a master key that is not in this folder");
+      missing.emplace_back(file, keys);
+    } else if (KeyFile::read(file).digest() != keys.digest()) {
+      throw InputError(file.string() + kOfAnotherMaster);
     }
   }
-  for (const auto& [file, key] : missing) write_key(file, key);
+  for (const auto& [file, keys] : missing) keys.write(file);
   if (!missing.empty()) live::sync_folder(folder);
   return static_cast<int>(missing.size());
+}
+
+void take_step(KeyFile& master, KeyStep step) {
+  switch (step) {
+    case KeyStep::kStage:
+      if (master.previous)
+        throw InputError("the last rotation is not over: end it with `ranpool keys retire`");
+      if (!master.next) master.next = node::random_key();
+      return;
+    case KeyStep::kSwitch:
+      if (master.previous) return;
+      if (!master.next) throw InputError("there is no new key: make one with `ranpool keys stage`");
+      master.previous = std::exchange(master.key, *master.next);
+      master.next.reset();
+      return;
+    case KeyStep::kRetire:
+      if (master.next) throw InputError("the old key is still in use: run `ranpool keys switch` first");
+      master.previous.reset();
+      return;
+  }
+}
+
+std::vector<std::string> change_keys(const fs::path& folder, const std::function<void(KeyFile&)>& change) {
+  const live::Descriptor locked = lock(folder);
+  const KeyFile before = KeyFile::read(folder / kMasterKeyFile);
+  const std::map<int, KeyFile> sites = read_sites(folder, before);
+  KeyFile master = before;
+  change(master);
+  std::vector<std::string> written;
+  // The master lasts first, since the others can be made from it again.
+  if (master != before) {
+    ++master.version;
+    master.write(folder / written.emplace_back(kMasterKeyFile));
+  }
+  live::sync_folder(folder);
+  for (const auto& [site, found] : sites) {
+    const KeyFile keys = master.of_site(site);
+    if (keys.digest() != found.digest()) keys.write(folder / written.emplace_back(NodeId::site(site).name()));
+  }
+  live::sync_folder(folder);
+  return written;
 }
 
 void require_private(const fs::path& key_file) {

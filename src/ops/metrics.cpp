@@ -132,6 +132,10 @@ class MetricsServer::Collector {
     const std::scoped_lock lock(mutex_);
     spares_ = std::move(spares);
   }
+  void set_keys(std::vector<KeyReport> keys) {
+    const std::scoped_lock lock(mutex_);
+    keys_ = std::move(keys);
+  }
 
   std::vector<prometheus::MetricFamily> collect() const {
     ++scrapes_;
@@ -165,6 +169,7 @@ class MetricsServer::Collector {
     }
     families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
     for (const NodeId spare : spares_) raise(families.back(), {{"spare", spare.name()}});
+    add_key_metrics(keys_, families);
     std::erase_if(families, [](const auto& family) { return family.metric.empty(); });
     return families;
   }
@@ -174,6 +179,7 @@ class MetricsServer::Collector {
   mutable std::mutex mutex_;
   std::vector<Watched> with_carriers_ = nodes_;
   std::vector<NodeId> spares_;
+  std::vector<KeyReport> keys_;
   mutable std::atomic<std::uint64_t> scrapes_ = 0;
 };
 
@@ -206,6 +212,8 @@ void MetricsServer::set_spares(std::vector<NodeId> spares) const {
 void MetricsServer::set_carriers(std::vector<Watched> nodes) const {
   collector_->set_carriers(std::move(nodes));
 }
+
+void MetricsServer::set_keys(std::vector<KeyReport> keys) const { collector_->set_keys(std::move(keys)); }
 
 std::string_view version() { return RANPOOL_VERSION; }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "ops/health.h"
+#include "ops/key_report.h"
 #include "ops/page_server.h"
 #include "ops/watched.h"
 
@@ -29,6 +30,8 @@ class MetricsServer {
   void set_spares(std::vector<NodeId> spares) const;
   /// Of the same nodes, after a change of the configuration. From any thread.
   void set_carriers(std::vector<Watched> nodes) const;
+  /// From any thread.
+  void set_keys(std::vector<KeyReport> keys) const;
   /// Returns when a scrape has begun since the call, or after this long.
   void wait_for_scrape(double seconds) const;
 

@@ -27,6 +27,7 @@ HEALTHY: Series = {
     "rx_on_time_total": 9000,
     "code_blocks_decoded_total": 20000,
     "single_copy_blocks": 3,
+    "key_version": 4,
     "up": 1,
 }
 STOPPED: Series = {"acked_total": 0, "delivered_total": 0}
@@ -76,6 +77,8 @@ FAULTS: list[tuple[str, Series]] = [
     ("OutsideWindow", {"rx_late_total": 500}),
     ("HostStalls", {"stalled_seconds_total": 0.1}),
     ("BadDatagrams", {"rejected_datagrams_total": 50}),
+    ("KeysBehind", {"key_version": 3}),
+    ("KeyFileRefused", {"key_file_refused": 1}),
     ("OutOfMemory", {"out_of_memory_total": 1}),
     ("ClockOffset", {"clock_offset_seconds": 0.002}),
     ("MapUnreachable", {"map_unreachable": 1}),

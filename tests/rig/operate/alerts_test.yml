@@ -114,3 +114,14 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="RanpoolNetworkFault", node="server-1"}', value: 1}
+  - name: a server that missed a revocation, which other sites need not have
+    interval: 5s
+    input_series:
+      - {series: 'ranpool_key_version{node="server-0", kind="server", digest="a"}', values: 4+0x100}
+      - {series: 'ranpool_key_version{node="server-1", kind="server", digest="b"}', values: 3+0x100}
+      - {series: 'ranpool_key_version{node="site-0", kind="site", digest="c"}', values: 3+0x100}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RanpoolKeysBehind", node="server-1"}', value: 1}

@@ -86,6 +86,9 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
     names.insert(use->str(1));
   }
   names.erase("spare");  // a run has none; ByHandTest has
+  // Nor has it key files. tests/faults/test_key_changes.py reads these.
+  names.erase("key_version");
+  names.erase("key_file_refused");
   for (const std::string& name : names) EXPECT_TRUE(total(name)) << name;
   const nlohmann::json dashboard = json("dashboard.json");
   for (const auto& panel : dashboard["panels"]) {

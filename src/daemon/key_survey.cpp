@@ -1,0 +1,109 @@
+#include "daemon/key_survey.h"
+
+#include <fmt/core.h>
+
+#include <atomic>
+#include <thread>
+
+#include "membership/http_client.h"
+#include "ops/key_report.h"
+
+namespace ranpool::daemon {
+namespace {
+
+constexpr std::size_t kAskedAtOnce = 32;
+constexpr membership::Millis kPatience(5000);
+
+struct Process {
+  live::Address address;
+  std::vector<NodeId> nodes;
+  std::map<NodeId, ops::KeyReport> reports = {};
+  std::string silence = "does not tell of its keys";
+};
+
+void ask(Process& process) {
+  const membership::EtcdConfig plain;
+  try {
+    const std::string url = fmt::format("http://{}/metrics", process.address.text());
+    const std::string metrics = membership::HttpClient(plain).post({url, "", "", kPatience}, {}).body;
+    for (const NodeId node : process.nodes) {
+      if (const auto report = ops::find_key_report(metrics, node)) process.reports[node] = *report;
+    }
+  } catch (const std::runtime_error& error) {
+    process.silence = fmt::format("does not answer: {}", error.what());
+  }
+}
+
+void ask_all(std::vector<Process>& processes) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> threads(std::min(processes.size(), kAskedAtOnce));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next++; index < processes.size(); index = next++) ask(processes[index]);
+    });
+  }
+}
+
+/// Empty if it has the keys, and would have them after a restart.
+std::string fault_of(const ops::KeyReport& report, const ops::KeyFile& master) {
+  const bool is_site = report.node.kind() == NodeKind::kSite;
+  if (report.refuses_file)
+    return fmt::format("has version {}, and refuses its file: its log says why", report.version);
+  if (report.digest == (is_site ? master.of_site(report.node.index()) : master).digest()) return "";
+  return fmt::format("has other keys, of version {}", report.version);
+}
+
+std::optional<membership::Roster> try_roster(const std::filesystem::path& folder,
+                                             const protocol::Settings& settings,
+                                             const live::AddressBook& book) {
+  try {
+    const auto store = membership::open_store(folder);
+    membership::Roster roster = roster_of(*store, store->read({}), settings);
+    roster.leave_out(book.spares);
+    return roster;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
+                                                 const std::filesystem::path& folder,
+                                                 const protocol::Settings& settings,
+                                                 const live::AddressBook& book,
+                                                 const std::set<NodeId>& unasked) {
+  const std::optional<membership::Roster> roster = try_roster(folder, settings, book);
+  std::map<NodeId, live::Address> addresses = book.nodes;
+  if (roster) addresses.insert(roster->addresses().begin(), roster->addresses().end());
+  std::vector<Process> processes;
+  for (const auto& [node, address] : addresses) {
+    if (unasked.contains(node)) continue;
+    if (processes.empty() || processes.back().address != address) processes.push_back({address, {}});
+    processes.back().nodes.push_back(node);
+  }
+  ask_all(processes);
+
+  std::map<NodeId, std::string> behind;
+  const auto note_silent = [&](NodeId node, const std::string& why) {
+    if (!roster || roster->state(node) != membership::State::kOut) behind[node] = why;
+  };
+  for (const Process& process : processes) {
+    for (const NodeId node : process.nodes) {
+      if (!process.reports.contains(node)) {
+        note_silent(node, process.silence);
+      } else if (std::string fault = fault_of(process.reports.at(node), master); !fault.empty()) {
+        behind[node] = std::move(fault);
+      }
+    }
+  }
+  for (const NodeId node : book.may_join()) {
+    if (addresses.contains(node) || unasked.contains(node)) continue;
+    note_silent(node, book.unresolved.contains(node)
+                          ? "has a name that does not resolve"
+                          : "is a spare that may have joined, and the pool map cannot be read");
+  }
+  return behind;
+}
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <set>
+
+#include "live/address_book.h"
+#include "ops/key_file.h"
+#include "protocol/settings.h"
+
+namespace ranpool::daemon {
+
+/// Asks each node of the pool in `folder` for its metrics. Returns those that are not known to hold the keys
+/// of this master, each with the cause. A silent node is among them unless the pool map has it out.
+std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
+                                                 const std::filesystem::path& folder,
+                                                 const protocol::Settings& settings,
+                                                 const live::AddressBook& book,
+                                                 const std::set<NodeId>& unasked);
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,20 @@
+#include "node/held_keys.h"
+
+namespace ranpool::node {
+
+HeldKeys::HeldKeys(const Keyring& used) : shared_(std::make_shared<Shared>()) { replace(used); }
+
+void HeldKeys::replace(const Keyring& used, const Keyring& also_accepted) {
+  const auto kept = [this](const Key& key) { return &*shared_->keys.insert(key).first; };
+  Table table;
+  if (used.pool) table.pool = {kept(*used.pool), also_accepted.pool ? kept(*also_accepted.pool) : nullptr};
+  table.site_count = used.sites.size();
+  if (!used.sites.empty()) table.sites.resize(used.sites.rbegin()->first + 1);
+  for (const auto& [site, key] : used.sites) {
+    const auto other = also_accepted.sites.find(site);
+    table.sites[site] = {kept(key), other != also_accepted.sites.end() ? kept(other->second) : nullptr};
+  }
+  shared_->newest.store(&shared_->tables.emplace_back(std::move(table)), std::memory_order_release);
+}
+
+}  // namespace ranpool::node

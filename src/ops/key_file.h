@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+
+#include "node/keys.h"
+
+namespace ranpool::ops {
+
+/// What one file of keys says: the master's, or a site's. At version 0 it is a bare key, as in every release.
+struct KeyFile {
+  /// What is sent with.
+  node::Key key{};
+  /// What is accepted too, in the first and the second part of a rotation. It has one of them at most.
+  std::optional<node::Key> next = {};
+  std::optional<node::Key> previous = {};
+  /// In the master's: how often each site's key has been revoked.
+  std::map<int, int> revoked = {};
+  /// Of the folder, when this file last changed.
+  std::int64_t version = 0;
+
+  /// Throws InputError, which never quotes the file.
+  static KeyFile read(const std::filesystem::path& file);
+  /// A reader or a power cut finds the old file or the new. It keeps the old one's owner and mode, and is
+  /// otherwise private. Throws std::system_error.
+  void write(const std::filesystem::path& file) const;
+
+  /// The file that this master gives a site.
+  KeyFile of_site(int site) const;
+  std::optional<node::Key> also_accepted() const { return next ? next : previous; }
+  /// Stands for all but the version, and is no secret.
+  std::string digest() const;
+
+  bool operator==(const KeyFile&) const = default;
+};
+
+}  // namespace ranpool::ops

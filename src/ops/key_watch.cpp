@@ -1,0 +1,105 @@
+#include "ops/key_watch.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "live/system.h"
+#include "ops/key_files.h"
+
+namespace ranpool::ops {
+namespace {
+
+// Few ways to copy a file sync it, and a power cut would then bring a revoked key back. A file system that
+// cannot sync is no reason to go on accepting that key.
+void try_to_sync(const std::filesystem::path& path) {
+  const live::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.number() >= 0) fsync(file.number());
+}
+
+}  // namespace
+
+KeyWatch::KeyWatch(Options options) : options_(std::move(options)) {
+  for (const NodeId node : options_.nodes) sources_.push_back({node, read(node)});
+  hold();
+}
+
+KeyFile KeyWatch::read(NodeId node) const {
+  const std::filesystem::path file = key_file(options_.folder, node);
+  if (options_.must_be_private) require_private(file);
+  return KeyFile::read(file);
+}
+
+void KeyWatch::cover(int site_count) {
+  if (const std::scoped_lock lock(mutex_); std::exchange(options_.site_count, site_count) == site_count) return;
+  hold();
+}
+
+void KeyWatch::hold() {
+  const std::scoped_lock lock(mutex_);
+  node::Keyring used;
+  node::Keyring also_accepted;
+  const auto add_site = [&](int site, const KeyFile& file) {
+    used.sites[site] = file.key;
+    if (const auto other = file.also_accepted()) also_accepted.sites[site] = *other;
+  };
+  for (const Source& source : sources_) {
+    if (source.node.kind() == NodeKind::kSite) {
+      add_site(source.node.index(), source.taken);
+      continue;
+    }
+    used.pool = node::derive_pool_key(source.taken.key);
+    if (const auto other = source.taken.also_accepted()) also_accepted.pool = node::derive_pool_key(*other);
+    for (int site = 0; site < options_.site_count; ++site) add_site(site, source.taken.of_site(site));
+  }
+  held_.replace(used.bound_to(options_.epoch), also_accepted.bound_to(options_.epoch));
+}
+
+bool KeyWatch::take_if_newer(Source& source) const {
+  const std::filesystem::path file = key_file(options_.folder, source.node);
+  // A pipe gave its key once, and to open it again would wait for ever.
+  if (std::error_code unknown; is_fifo(file, unknown)) return false;
+  KeyFile found = read(source.node);
+  if (found == source.taken) return false;
+  // Another bare key is for the next start of the whole pool. The same version mends a copy of the wrong
+  // file.
+  if (found.version == 0 || found.version < source.taken.version) {
+    throw InputError(fmt::format("{}: its version, {}, is no later. A restart would take it all the same",
+                                 file.string(), found.version));
+  }
+  try_to_sync(file);
+  try_to_sync(options_.folder);
+  const std::scoped_lock lock(mutex_);
+  source.taken = std::move(found);
+  return true;
+}
+
+void KeyWatch::look(live::News& news) {
+  bool has_changed = false;
+  for (Source& source : sources_) {
+    const std::string name = source.node.name();
+    try {
+      if (take_if_newer(source)) {
+        has_changed = true;
+        news.post({false, fmt::format("{} has taken version {} of its keys", name, source.taken.version)});
+      }
+      source.refusal.clear();
+    } catch (const InputError& error) {
+      if (std::exchange(source.refusal, error.what()) == error.what()) continue;
+      news.post({true, fmt::format("{} keeps version {} of its keys, and refuses {}", name,
+                                   source.taken.version, source.refusal)});
+    }
+  }
+  if (has_changed) hold();
+}
+
+std::vector<KeyReport> KeyWatch::reports() const {
+  std::vector<KeyReport> all;
+  all.reserve(sources_.size());
+  for (const Source& source : sources_)
+    all.push_back({source.node, source.taken.version, source.taken.digest(), !source.refusal.empty()});
+  return all;
+}
+
+}  // namespace ranpool::ops

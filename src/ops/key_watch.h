@@ -1,0 +1,54 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/ids.h"
+#include "live/news.h"
+#include "node/held_keys.h"
+#include "ops/key_file.h"
+#include "ops/key_report.h"
+
+namespace ranpool::ops {
+
+/// Keeps the keys of a process as its files have them.
+class KeyWatch {
+ public:
+  struct Options {
+    std::filesystem::path folder;
+    /// Sites, or one other node. With none it holds no key.
+    std::vector<NodeId> nodes;
+    int site_count = 0;
+    std::int64_t epoch = 0;
+    bool must_be_private = false;
+  };
+
+  /// Throws InputError.
+  explicit KeyWatch(Options options);
+
+  const node::HeldKeys& held() const { return held_; }
+  std::vector<KeyReport> reports() const;
+  /// Reads the files again, and takes those that are whole and not older. It tells of each change,
+  /// and once of each refusal. It may wait for the disk.
+  void look(live::News& news);
+  /// The pool now has so many sites. Another thread than that of `look` may say so, and waits for no disk.
+  void cover(int site_count);
+
+ private:
+  struct Source {
+    NodeId node;
+    KeyFile taken;
+    std::string refusal = {};
+  };
+
+  KeyFile read(NodeId node) const;
+  bool take_if_newer(Source& source) const;
+  void hold();
+
+  /// For changes of the count of sites, of what has been taken, and of what is held.
+  mutable std::mutex mutex_;
+  Options options_;
+  std::vector<Source> sources_;
+  node::HeldKeys held_;
+};
+
+}  // namespace ranpool::ops

@@ -1,0 +1,194 @@
+"""The master key is rotated, and a site's revoked, while the pool serves."""
+
+import shutil
+from pathlib import Path
+
+from harness import FaultTest, Node, Pool, Ran, now, ranpool
+
+KEYS = Path("keys")
+STEPS = ("stage", "switch", "retire")
+BEHIND, REFUSED = 1, 2
+
+
+def keys(pool: Pool, verb: str, *words: str, check: bool = True) -> Ran:
+    return ranpool("keys", verb, pool.folder, *words, "--keys", KEYS, check=check)
+
+
+def file_of(node: Node) -> Path:
+    return node.keys / (node.name if node.kind == "site" else "master")
+
+
+def copy_to(*nodes: Node) -> None:
+    for node in nodes:
+        shutil.copy(KEYS / file_of(node).name, node.keys / "draft")
+        (node.keys / "draft").replace(file_of(node))
+
+
+def hand_out(pool: Pool, *nodes: Node) -> None:
+    """Until the operator sees that they have their keys."""
+    copy_to(*nodes)
+    others = [f"--without={node.name}" for node in pool.nodes if node not in nodes]
+    pool.expect(f"{nodes} have the keys", lambda: keys(pool, "status", *others, check=False).status == 0)
+
+
+def rejected(node: Node) -> float:
+    return node.metric("rejected_datagrams_total")
+
+
+class KeyChanges(FaultTest):
+    def with_own_keys(self, pool: Pool) -> Pool:
+        """Serving, and each host has only its own file."""
+        for node in pool.nodes:
+            node.keys = node.host.disk / "keys"
+            node.keys.mkdir()
+        copy_to(*pool.nodes)
+        return self.serving(pool)
+
+    def expect_refusal(self, pool: Pool, verb: str, status: int, cause: str) -> None:
+        before = (KEYS / "master").read_text()
+        ran = keys(pool, verb, check=False)
+        self.assertEqual(ran.status, status, ran.output)
+        self.assertIn(cause, ran.output)
+        self.assertEqual((KEYS / "master").read_text(), before)
+
+    def expect_unheard(self, pool: Pool, site: Node) -> None:
+        """Every server and upper node refuses it, while another site is served."""
+        office = pool.servers + pool.uppers
+        since, before = now(), [rejected(node) for node in office]
+        pool.expect(
+            "all refuse it", lambda: all(rejected(n) > b for n, b in zip(office, before, strict=True))
+        )
+        pool.expect_service(50, pool.site)
+        self.assertEqual(site.count("pass", "air", since=since), 0)
+
+    def test_master_key_is_rotated_and_no_datagram_is_refused(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2, etcd=True))
+        assert pool.etcd
+        old_key = file_of(pool.sites[1]).read_text()
+        # Each kind of link is a step apart for a while, one way round or the other.
+        first = [pool.servers[0], pool.sites[0]]
+        for step in STEPS:
+            keys(pool, step)
+            hand_out(pool, *first)
+            self.expect_refusal(pool, "status", BEHIND, "upper-0 ")
+            pool.expect_service()
+            hand_out(pool, *pool.nodes)
+        pool.expect_service()
+        self.assertEqual([rejected(node) for node in pool.nodes], [0] * len(pool.nodes))
+        self.assertEqual({node.metric("key_version") for node in pool.nodes}, {len(STEPS)})
+        told = pool.etcd.text("") + "".join(node.log() + node.get("/metrics")[1] for node in pool.nodes)
+        for node in pool.nodes:
+            self.assertNotIn(file_of(node).read_text().split()[1], told)
+
+        pool.stop(pool.sites[1])
+        file_of(pool.sites[1]).write_text(old_key)
+        pool.start()
+        self.expect_unheard(pool, pool.sites[1])
+        hand_out(pool, pool.sites[1])
+        pool.expect_service()
+        pool.judge()
+
+    def test_rotation_goes_on_without_etcd_and_through_crashes(self) -> None:
+        pool = self.with_own_keys(Pool(etcd=True))
+        assert pool.etcd
+        pool.etcd.stop()
+        for step, victim in zip(STEPS, (pool.servers[0], pool.site, pool.servers[1]), strict=True):
+            keys(pool, step)
+            hand_out(pool, victim, pool.upper)
+            pool.kill(victim)
+            if victim is not pool.site:
+                pool.expect_service()
+            self.assertIn("No file had to change", keys(pool, step).output)
+            pool.start(victim)
+            pool.expect_service()
+            hand_out(pool, *pool.nodes)
+        self.assertEqual([rejected(node) for node in pool.nodes], [0] * len(pool.nodes))
+        pool.judge()
+
+    def test_server_that_was_off_through_a_rotation_catches_up(self) -> None:
+        pool = self.with_own_keys(Pool())
+        off = pool.servers[0]
+        pool.power_off(off)
+        keys(pool, "stage")
+        for step in STEPS[1:]:
+            self.expect_refusal(pool, step, REFUSED, "site-0 ")
+            hand_out(pool, *pool.running())
+            self.expect_refusal(pool, step, REFUSED, "server-0 does not answer")
+            keys(pool, step, "--without", off.name, "--wait", "60")
+        hand_out(pool, *pool.running())
+        pool.start(off)
+        behind = "server-0 has other keys, of version 0"
+        pool.expect("it is named", lambda: behind in keys(pool, "status", check=False).output)
+        pool.expect_service()
+        hand_out(pool, *pool.nodes)
+        pool.expect("it is ready", lambda: off.get("/readyz")[0] == 200)
+        pool.kill(pool.servers[1])
+        pool.expect_service()
+        pool.judge()
+
+    def test_server_that_is_heard_but_lacks_the_new_key_stops_nobody(self) -> None:
+        pool = self.with_own_keys(Pool(sites=2))
+        deaf, *others = pool.nodes
+        keys(pool, "stage")
+        hand_out(pool, *others)
+        keys(pool, "switch", "--without", deaf.name, "--wait", "60")
+        hand_out(pool, *others)
+        pool.until("it refuses the new key", lambda: rejected(deaf))
+        pool.expect_service()
+        hand_out(pool, deaf)
+        pool.expect_service()
+        pool.judge()
+
+    def test_revoked_key_stays_refused_and_other_sites_are_served(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2))
+        office, stolen = pool.servers + pool.uppers, pool.sites[1]
+        keys(pool, "revoke", stolen.name)
+        hand_out(pool, *office)
+        # It has then read all that was sent to it before.
+        pool.expect("it hears nobody", lambda: stolen.get("/readyz")[0] == 503)
+        self.expect_unheard(pool, stolen)
+        for node in office:
+            pool.power_off(node)
+            pool.start(node)
+            pool.expect_service(50, pool.site)
+        keys(pool, "status", "--without", stolen.name, "--wait", "60")
+        self.expect_unheard(pool, stolen)
+        self.assertEqual(rejected(pool.site), 0)
+        hand_out(pool, *pool.nodes)
+        pool.expect_service()
+        pool.judge()
+
+    def test_revoked_site_that_is_removed_loses_no_block_and_holds_up_no_step(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2, etcd=True))
+        stolen = pool.sites[1]
+        keys(pool, "stage")
+        hand_out(pool, *pool.nodes)
+        keys(pool, "revoke", stolen.name)
+        # So that the servers acknowledge blocks of which the upper node has no word from the site.
+        hand_out(pool, pool.upper)
+        pool.serve(10, stolen)
+        hand_out(pool, *pool.servers)
+        pool.kill(stolen)
+        pool.command("remove", stolen, "--force")
+        keys(pool, "switch", "--wait", "60")
+        pool.expect_service()
+        pool.judge()
+
+    def test_key_status_asks_joined_spares_and_names_a_refused_file(self) -> None:
+        pool = self.with_own_keys(Pool(servers=4, spare_servers=1, etcd=True))
+        assert pool.etcd
+        spare = pool.servers[3]
+        old_key = file_of(spare).read_text()
+        keys(pool, "stage")
+        copy_to(*pool.nodes)
+        keys(pool, "status", "--wait", "60")
+        pool.add(spare)
+        pool.start(spare)
+        hand_out(pool, *pool.nodes)
+        file_of(spare).write_text(old_key)
+        pool.expect("it says why", lambda: "is no later" in spare.log() and spare.metric("key_file_refused"))
+        self.expect_refusal(pool, "switch", REFUSED, "server-3 has version 1, and refuses its file")
+        hand_out(pool, spare)
+        pool.etcd.stop()
+        self.expect_refusal(pool, "switch", REFUSED, "server-3 is a spare that may have joined")
+        pool.judge()
