@@ -45,11 +45,24 @@ class ByHandTest : public OperatorTest {
     return sockets.try_emplace(node, test::hold_port()).first->second.address();
   }
 
+  /// A child that has been forked has a copy of the socket, until the host lets it run as far as its exec.
+  void release_port(NodeId node) {
+    if (!sockets.contains(node)) return;
+    const live::Address address = sockets.extract(node).mapped().address();
+    EXPECT_TRUE(test::eventually([&] {
+      try {
+        return live::Socket(address).number() >= 0;
+      } catch (const std::system_error&) {
+        return false;
+      }
+    }));
+  }
+
   /// On a machine of its own, as far as its files go.
   void start(NodeId node) {
     const std::string name = node.name();
     if (!std::filesystem::exists(path(name))) std::filesystem::copy(path("pool"), path(name));
-    sockets.erase(node);
+    release_port(node);
     Words words = wrappers[node];
     words.insert(words.end(), {RANPOOL_PROGRAM, node.kind_name(), path(name), std::to_string(node.index()),
                                "--keys", path("keys")});

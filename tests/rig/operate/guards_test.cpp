@@ -129,7 +129,7 @@ TEST_F(Guards, ANewMachineNeedsNoStateFolderButItsParent) {
   Words words = {"ranpool", "site", path("pool"), "0", "--keys", path("keys"), "--state", path("new/state")};
   EXPECT_EQ(run(words), 2);
   words.back() = path("state");
-  sockets.erase(kSite);
+  release_port(kSite);
   children.try_emplace(kSite, command(words, "site-0.log"));
   wait_for_log(kSite, "is up");
   stop_all();

@@ -103,7 +103,7 @@ class OwnEnds : public ByHandTest {
 
   Pool pool_of(NodeId node) {
     if (!std::filesystem::exists(path(node.name()))) std::filesystem::copy(path("pool"), path(node.name()));
-    sockets.erase(node);
+    release_port(node);
     return Pool(path(node.name()));
   }
   AttachOptions options() const { return {.stop = stop.get_token(), .keys = path("keys")}; }

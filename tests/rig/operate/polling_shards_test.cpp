@@ -26,7 +26,7 @@ events: [{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1, for_s: 0.01}]
         command({"ranpool", "server", path(name), std::to_string(index), "--keys", path("keys"), "--poll"},
                 name + ".log");
     server.cpus = {cpus[2 * index % cpus.size()], cpus[(2 * index + 1) % cpus.size()]};
-    sockets.erase(node);
+    release_port(node);
     children.try_emplace(node, server);
   };
   const auto is_up = [&](NodeId node) {
