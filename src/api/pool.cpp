@@ -12,6 +12,7 @@
 #include "daemon/node_process.h"
 #include "daemon/visit.h"
 #include "phy/ldpc_phy.h"
+#include "upper/endpoint.h"
 
 namespace ranpool {
 namespace {

@@ -75,6 +75,7 @@ void print_totals(const search::Result& result, std::uint64_t first_seed, double
         "{} times a site moved between running upper nodes, and {} times it was taken from a silent one.\n",
         c.sites_moved, c.sites_taken_over);
   }
+  if (c.applies > 0) fmt::print("{} times a pool grew while it ran.\n", c.applies);
   if (c.restores + c.replacements == 0) return;
   fmt::print(
       "{} nodes were restored and {} replaced, and {} ledgers adopted. {} blocks came late and {} twice, "

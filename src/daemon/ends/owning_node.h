@@ -1,7 +1,6 @@
 #pragma once
 
 #include "node/node.h"
-#include "upper/endpoint.h"
 
 namespace ranpool::daemon {
 
@@ -25,19 +24,6 @@ class OwningNode final : public node::Node {
 
  private:
   Parts parts_;
-};
-
-/// An endpoint with an application that is made from the same arguments, and any `more`.
-template <typename Application>
-struct UpperParts {
-  UpperParts(const auto& deployment, int index, node::Host& host, MutableBytes surviving, auto&&... more)
-      : application(deployment, index, host.history(), surviving, more...),
-        product(upper::make_endpoint(deployment.settings, index, host, application)) {}
-
-  void after_turn() {}
-
-  Application application;
-  std::unique_ptr<node::Node> product;
 };
 
 }  // namespace ranpool::daemon

@@ -9,6 +9,7 @@
 #include "ru/kept_memory.h"
 #include "ru/radio_unit.h"
 #include "server/server.h"
+#include "upper/endpoint.h"
 
 namespace ranpool::rig {
 namespace {
@@ -28,13 +29,14 @@ std::unique_ptr<ru::Mac> make_fapi_cell(const Scenario& scenario, int site, node
 }
 
 struct SiteRig {
-  SiteRig(const Scenario& scenario, int site, node::Host& host, MutableBytes surviving)
+  SiteRig(const Scenario& scenario, const protocol::Settings& settings, int site, node::Host& host,
+          MutableBytes surviving)
       : cell(scenario, site, host.history(), host.counters(), surviving),
         fapi(make_fapi_cell(scenario, site, host, cell, surviving)),
         radio(make_radio({scenario.settings.phy, scenario.settings.prbs, scenario.time_samples, scenario.seed,
                           scenario.propagation},
                          cell)),
-        product(ru::make_radio_unit(scenario.settings, site, host, fapi ? *fapi : cell, *radio,
+        product(ru::make_radio_unit(settings, site, host, fapi ? *fapi : cell, *radio,
                                     surviving.subspan(kept_at(scenario, surviving)))),
         counters(host.counters()) {}
 
@@ -51,7 +53,22 @@ struct SiteRig {
   const node::Counters& counters;
 };
 
-using ReferenceUpper = daemon::OwningNode<daemon::UpperParts<ReferenceApplication>>;
+/// An endpoint with an application that is made from the same arguments, and any `more`.
+template <typename Application>
+struct UpperParts {
+  UpperParts(const Scenario& scenario, const protocol::Settings& settings, int index, node::Host& host,
+             MutableBytes surviving, auto&&... more)
+      : application(scenario, index, host.history(), surviving, more...),
+        // The application knows all of the scenario's sites, so it need not be told of any.
+        product(upper::make_endpoint(settings, index, host, application, [](const protocol::Edition&) {})) {}
+
+  void after_turn() {}
+
+  Application application;
+  std::unique_ptr<node::Node> product;
+};
+
+using ReferenceUpper = daemon::OwningNode<UpperParts<ReferenceApplication>>;
 
 void touch_pages(Bytes memory) {
   constexpr std::size_t kPage = 4096;
@@ -87,17 +104,18 @@ bool site_describes_itself(const Scenario& scenario, Bytes surviving) {
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
-                                      MutableBytes surviving) {
+                                      MutableBytes surviving, const protocol::Settings* so_far) {
+  const protocol::Settings& settings = so_far != nullptr ? *so_far : scenario.settings;
   // The radio unit touches as much of its kept memory as it expects to use.
   if (host.prefault())
     touch_pages(id.kind() == NodeKind::kSite ? surviving.first(Cell::surviving_bytes(scenario)) : surviving);
   switch (id.kind()) {
     case NodeKind::kServer:
-      return server::make_server(scenario.settings, id.index(), host);
+      return server::make_server(settings, id.index(), host);
     case NodeKind::kSite:
-      return std::make_unique<daemon::OwningNode<SiteRig>>(scenario, id.index(), host, surviving);
+      return std::make_unique<daemon::OwningNode<SiteRig>>(scenario, settings, id.index(), host, surviving);
     case NodeKind::kUpper:
-      return std::make_unique<ReferenceUpper>(scenario, id.index(), host, surviving);
+      return std::make_unique<ReferenceUpper>(scenario, settings, id.index(), host, surviving);
     case NodeKind::kSwitch:
       break;
   }
@@ -106,14 +124,16 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
 
 std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving) {
-  return std::make_unique<ReferenceUpper>(scenario, index, host, surviving, *host.disk(), host.counters());
+  return std::make_unique<ReferenceUpper>(scenario, scenario.settings, index, host, surviving, *host.disk(),
+                                          host.counters());
 }
 
 std::unique_ptr<node::Node> make_sharing_upper(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving,
-                                               const std::shared_ptr<upper::Application>& storage) {
-  return std::make_unique<daemon::OwningNode<daemon::UpperParts<SharingApplication>>>(scenario, index, host,
-                                                                                      surviving, storage);
+                                               const std::shared_ptr<upper::Application>& storage,
+                                               const protocol::Settings* so_far) {
+  return std::make_unique<daemon::OwningNode<UpperParts<SharingApplication>>>(
+      scenario, so_far != nullptr ? *so_far : scenario.settings, index, host, surviving, storage);
 }
 
 SiteProgress site_progress(Bytes surviving) {

@@ -22,15 +22,17 @@ void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving);
 /// One life of a server, site or upper node. `surviving` is 64-byte aligned, zeroed before the first life,
 /// and otherwise as the last life left it, at whatever instruction it died. The arguments outlive the node.
 /// The runtime records no event in a life before this call: the history's count settles the last life's work.
+/// In a pool that grows to the scenario's sizes, the product's node starts with the settings `so_far`.
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
-                                      MutableBytes surviving);
+                                      MutableBytes surviving, const protocol::Settings* so_far = nullptr);
 /// The same for an upper node that is started by hand, whose application syncs to the host's real disk.
 std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving);
 /// The same for one whose application keeps its ledgers in `storage`, which all upper nodes share.
 std::unique_ptr<node::Node> make_sharing_upper(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving,
-                                               const std::shared_ptr<upper::Application>& storage);
+                                               const std::shared_ptr<upper::Application>& storage,
+                                               const protocol::Settings* so_far = nullptr);
 
 /// What a site's surviving state says of its devices. Safe to call from another process while the site runs.
 struct SiteProgress {

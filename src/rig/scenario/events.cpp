@@ -75,7 +75,7 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
       key("age_s", e.age, Number{1e-6, 60, kSeconds});
       break;
     case Action::kPool:
-      key("change", e.change, Choice{"add", "drain", "remove", "spare", "move"});
+      key("change", e.change, Choice{"add", "drain", "remove", "spare", "move", "apply"});
       key("nodes", e.nodes, nodes);
       if (e.change == Event::Change::kMove) key("to", e.node, nodes);
       key("force", e.force, Flag{});
@@ -144,6 +144,8 @@ void check_map_event(const Event& event, const Values& values) {
       values.at("nodes").fail("only servers and sites can be spares");
     if (node.kind() != NodeKind::kSite && event.change == Event::Change::kMove)
       values.at("nodes").fail("only sites can be moved");
+    if (event.is_an_apply() && node.index() < (node.kind() == NodeKind::kServer ? 2 : 1))
+      values.at("nodes").fail("a pool begins with at least two servers, a site and an upper node");
   }
   if (event.change == Event::Change::kMove && (!event.node || event.node.kind() != NodeKind::kUpper))
     values.at("change").fail("a move needs `to`, an upper node");
@@ -180,6 +182,8 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   if (event.action == Action::kRestore || event.state == Event::State::kOld) need_any(written, {"age_s"});
   if (forks(event.action) && scenario.simulation.ends != Simulation::Ends::kWitness)
     values.at("do").fail("this event can only be simulated, with `simulation.ends: witness`");
+  if (event.is_an_apply() && scenario.simulation.ends == Simulation::Ends::kWitness)
+    values.at("change").fail("a pool does not grow with `simulation.ends: witness`");
   if ((event.action == Action::kReboot || event.action == Action::kReplace) &&
       event.state == Event::State::kEmpty && values.contains("age_s")) {
     values.at("age_s").fail("only `state: old` has an age");

@@ -192,18 +192,21 @@ std::optional<Failure> play_to_witness(const Scenario& scenario, Coverage& cover
 void Coverage::merge(const Coverage& other) {
   using C = Coverage;
   for (const auto field :
-       {&C::schedules,         &C::events,          &C::server_crashes,   &C::reboots,
-        &C::power_cuts,        &C::drains,          &C::map_changes,      &C::surges_judged,
-        &C::blocks_delivered,  &C::blocks_hedged,   &C::blocks_restored,  &C::blocks_in_doubt,
-        &C::blocks_named_lost, &C::restores,        &C::replacements,     &C::adoptions,
-        &C::blocks_late,       &C::blocks_repeated, &C::blocks_paged_for, &C::blocks_unseen,
-        &C::sites_moved,       &C::sites_taken_over}) {
+       {&C::schedules,         &C::events,           &C::server_crashes,   &C::reboots,
+        &C::power_cuts,        &C::drains,           &C::map_changes,      &C::surges_judged,
+        &C::blocks_delivered,  &C::blocks_hedged,    &C::blocks_restored,  &C::blocks_in_doubt,
+        &C::blocks_named_lost, &C::restores,         &C::replacements,     &C::adoptions,
+        &C::blocks_late,       &C::blocks_repeated,  &C::blocks_paged_for, &C::blocks_unseen,
+        &C::sites_moved,       &C::sites_taken_over, &C::applies}) {
     this->*field += other.*field;
   }
 }
 
 std::optional<Failure> judge(const Scenario& scenario, Coverage& coverage) {
-  coverage.merge({.schedules = 1, .events = scenario.events.size()});
+  coverage.merge(
+      {.schedules = 1,
+       .events = scenario.events.size(),
+       .applies = static_cast<std::uint64_t>(std::ranges::count_if(scenario.events, &Event::is_an_apply))});
   try {
     return scenario.simulation.ends == Simulation::Ends::kWitness ? play_to_witness(scenario, coverage)
                                                                   : play(scenario, coverage);

@@ -42,12 +42,14 @@ void Machine::start() {
   alive_ = true;
   clock_ = timer_ = kLongAgo;
   begin_turn();
+  const protocol::Settings* settings = &world_.map.settings_at_start();
   if (world_.storage != nullptr) {
     node_ = make_sharing_upper(
         world_.scenario, id_.index(), *this, surviving_,
-        std::make_shared<ModelledLedgers>(*world_.storage, disk_faults(world_.scenario, id_)));
+        std::make_shared<ModelledLedgers>(*world_.storage, disk_faults(world_.scenario, id_)), settings);
   } else {
-    node_ = world_.make_node ? world_.make_node(*this) : make_node(world_.scenario, id_, *this, surviving_);
+    node_ = world_.make_node ? world_.make_node(*this)
+                             : make_node(world_.scenario, id_, *this, surviving_, settings);
   }
   arm_timer();
 }
@@ -68,6 +70,7 @@ void Machine::reboot(const StateFolder& found) {
   life_ = found.life;
   air_clock_.forget();
   if (found.folder != 0) folder_ = found.folder;
+  if (found.configuration) world_.map.put_back(*found.configuration);
   if (found.spool) disk_.put_back(*found.spool);
   after_reboot(world_.scenario, id_, surviving_);
 }

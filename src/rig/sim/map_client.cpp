@@ -39,22 +39,29 @@ bool ModelledStore::replace(const Stored& expected, const std::string& text,
 
 MapClient::MapClient(const Scenario& scenario, NodeId id, MapLog& log, Lane& lane,
                      std::function<void()> on_wish)
-    : settings_(scenario.settings), id_(id), log_(log), lane_(lane), on_wish_(std::move(on_wish)) {
+    : saved_(log.growth.first_with(id)), id_(id), log_(log), lane_(lane), on_wish_(std::move(on_wish)) {
   const auto now = [&lane] { return lane.now(); };
   stores_ = {std::make_shared<ModelledStore>(log.entries, now, map_faults(scenario, id, true)),
              std::make_shared<ModelledStore>(log.turns, now, map_faults(scenario, id, false))};
 }
 
 void MapClient::start(node::Counters& counters, node::FolderId folder) {
-  known_map_.emplace(log_.spares);
+  settings_ = &log_.growth.settings(saved_);
+  const std::vector<NodeId> spares = log_.growth.known_in(saved_, log_.spares);
+  known_map_.emplace(spares);
   turns_.emplace().on_wish([this] {
     if (!std::exchange(has_wish_, true)) lane_.add(lane_.now() + kWishDelay, this, 0);
   });
   membership::Follower::Process process{
       {{id_, &counters, folder}}, &*known_map_, [this](NodeId node) -> node::Duty& { return duty(node); }};
-  process.spares = log_.spares;
+  process.spares = spares;
+  process.take_configuration = [this](std::uint32_t version,
+                                      const std::stop_token&) -> const protocol::Settings& {
+    known_map_->publish(log_.growth.edition(saved_ = version));
+    return log_.growth.settings(version);
+  };
   if (id_.kind() == NodeKind::kUpper) process.turns = &*turns_;
-  follower_.emplace(settings_, stores_, std::move(process));
+  follower_.emplace(*settings_, stores_, std::move(process));
   look();
 }
 

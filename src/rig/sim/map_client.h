@@ -1,6 +1,7 @@
 #pragma once
 
 #include "membership/follower.h"
+#include "rig/sim/growth.h"
 #include "rig/sim/lane.h"
 
 namespace ranpool::rig::sim {
@@ -11,6 +12,9 @@ struct MapLog {
     Nanos written;
     std::string text;
   };
+  explicit MapLog(const Scenario& scenario) : growth(scenario) {}
+
+  Growth growth;
   std::vector<Entry> entries;
   std::vector<Entry> turns;    ///< of the TurnBook
   std::vector<NodeId> spares;  ///< as an address book would have them
@@ -49,6 +53,10 @@ class MapClient final : private Actor {
   void start(node::Counters& counters, node::FolderId folder);
   /// The duties are in the state folder, which a crash leaves.
   void reboot() { duties_.clear(); }
+  /// The version of the configuration that its folder has, and that its next process starts with.
+  std::uint32_t saved_version() const { return saved_; }
+  void put_back(std::uint32_t version) { saved_ = version; }
+  const protocol::Settings& settings_at_start() const { return *settings_; }
   void look() { follower_->look({}); }
   bool has_started() const { return follower_.has_value(); }
   bool is_draining() const { return follower_ && follower_->is_draining(); }
@@ -60,7 +68,8 @@ class MapClient final : private Actor {
  private:
   void happen(Happening& happening) override;
 
-  const protocol::Settings& settings_;
+  const protocol::Settings* settings_ = nullptr;
+  std::uint32_t saved_;
   NodeId id_;
   const MapLog& log_;
   Lane& lane_;

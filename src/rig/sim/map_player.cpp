@@ -20,14 +20,15 @@ constexpr Nanos kWhileDraining = millis(1);
 
 MapPlayer::MapPlayer(const Scenario& scenario, Hosts hosts)
     : scenario_(scenario),
-      settings_(scenario.settings),
       hosts_(std::move(hosts)),
+      log_(scenario),
       store_(log_.entries, hosts_.now),
       random_(mix(scenario.seed, kMapSeed)) {
   for (const Event& event : scenario.events) {
     if (event.action == Event::Action::kPool && event.change == Change::kSpare)
       out_.insert(event.nodes.begin(), event.nodes.end());
   }
+  for (const NodeId node : log_.growth.new_nodes()) out_.insert(node);
   log_.spares.assign(out_.begin(), out_.end());
 }
 
@@ -40,7 +41,10 @@ void MapPlayer::start() {
 }
 
 void MapPlayer::change(Roster& roster, const Event& event) const {
-  roster.leave_out(log_.spares);
+  if (event.is_an_apply()) return roster.name_configuration();
+  // As the command does, it refuses a node that has not been applied yet.
+  for (const NodeId node : event.named_nodes()) roster.node_named(node.name());
+  roster.leave_out(log_.growth.known_in(applied_, log_.spares));
   for (const NodeId node : event.nodes) {
     const auto spare = std::ranges::find(log_.spares, node);
     if (event.change != Change::kAdd || spare == log_.spares.end()) continue;
@@ -63,13 +67,14 @@ void MapPlayer::change(Roster& roster, const Event& event) const {
 
 void MapPlayer::play(const Event& event) {
   if (event.change == Change::kSpare) return;
-  const Roster before = roster_of(store_, store_.read({}), settings_);
+  if (event.is_an_apply()) ++applied_;
+  const Roster before = roster_of(store_, store_.read({}), settings());
   const auto is_draining = [&](NodeId node) { return before.state(node) == State::kDraining; };
   // As after `drain --wait`.
   if (event.change == Change::kRemove && !event.force && std::ranges::any_of(event.nodes, is_draining))
     return hosts_.at(hosts_.now() + kWhileDraining, [this, &event] { play(event); });
   try {
-    update(store_, settings_, [&](Roster& roster) { change(roster, event); });
+    update(store_, settings(), [&](Roster& roster) { change(roster, event); });
   } catch (const InputError&) {
     ++refused_;
     return;
@@ -83,18 +88,19 @@ void MapPlayer::play(const Event& event) {
 }
 
 void MapPlayer::edit(const std::function<void(Roster&)>& change) {
-  update(store_, settings_, change);
+  update(store_, settings(), change);
   for (const auto& [id, client] : clients_) look(id);
 }
 
 void MapPlayer::edit_turns(const std::function<void(membership::TurnBook&)>& change) {
   ModelledStore store(log_.turns, hosts_.now);
-  update_turns(store, settings_, change);
+  update_turns(store, settings(), change);
 }
 
 MapHistory MapPlayer::history() const {
-  MapHistory history = {{kLongAgo, Roster(settings_)}};
-  for (const auto& [written, text] : log_.entries) history.emplace_back(written, Roster(settings_, text));
+  MapHistory history = {{kLongAgo, Roster(scenario_.settings)}};
+  for (const auto& [written, text] : log_.entries)
+    history.emplace_back(written, Roster(scenario_.settings, text));
   for (auto& [written, roster] : history) roster.leave_out(log_.spares);
   return history;
 }

@@ -47,15 +47,16 @@ class MapPlayer {
   std::int64_t refused() const { return refused_; }
 
  private:
+  const protocol::Settings& settings() const { return log_.growth.settings(applied_); }
   void change(membership::Roster& roster, const Event& event) const;
   void look(NodeId id);
   void look_around();
   void spread_news();
 
   const Scenario& scenario_;
-  const protocol::Settings& settings_;
   Hosts hosts_;
   MapLog log_;
+  std::uint32_t applied_ = 0;
   ModelledStore store_;
   std::map<NodeId, MapClient> clients_;
   std::set<NodeId> out_;
