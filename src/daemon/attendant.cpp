@@ -114,7 +114,15 @@ Archivist::Limits Attendant::history_limits() const {
           [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); }};
 }
 
+void Attendant::publish_configuration() const {
+  if (monitor_.metrics() == nullptr) return;
+  const config::Deployment& newest = process_.editions.newest();
+  monitor_.metrics()->set_configuration(newest.settings.version,
+                                        watch(newest, process_.memory, process_.nodes));
+}
+
 membership::FollowerThread Attendant::follow_map() {
+  publish_configuration();
   membership::Follower::Process process =
       following(process_.memory, process_.nodes, process_.known_map, monitor_);
   process.on_roster = [this](const membership::Roster& roster) {
@@ -131,8 +139,7 @@ membership::FollowerThread Attendant::follow_map() {
 
 const protocol::Settings& Attendant::take_configuration(std::uint32_t version, const std::stop_token& stop) {
   const protocol::Settings& settings = process_.editions.take(version, stop);
-  if (monitor_.metrics() != nullptr)
-    monitor_.metrics()->set_carriers(watch(process_.editions.newest(), process_.memory, process_.nodes));
+  publish_configuration();
   try {
     int shard = 0;
     for (live::Socket& socket : process_.network.group_sockets)

@@ -70,6 +70,7 @@ class Attendant {
   const protocol::Settings& take_configuration(std::uint32_t version, const std::stop_token& stop);
   void welcome(const membership::Roster& roster);
   void publish_spares(const membership::Roster& roster) const;
+  void publish_configuration() const;
   void publish_keys() const;
   void tell_of_start();
   void look_for_names();

@@ -32,28 +32,36 @@ membership::Roster read_joined(const fs::path& file, const protocol::Settings& s
   }
 }
 
+// The map, and a node that shares the folder, may have a later configuration.
+protocol::Settings largest_like(const protocol::Settings& settings) {
+  using protocol::Settings;
+  return {.epoch = settings.epoch,
+          .sites = Settings::kMaxSites,
+          .servers = Settings::kMaxServers,
+          .uppers = Settings::kMaxUppers};
+}
+
 }  // namespace
+
+std::map<NodeId, live::Address> saved_addresses(const fs::path& folder, const protocol::Settings& settings) {
+  if (!fs::exists(folder / kJoinedFile)) return {};
+  return read_joined(folder / kJoinedFile, largest_like(settings)).addresses();
+}
 
 void add_joined(live::AddressBook& book, const fs::path& folder, const protocol::Settings& settings,
                 NodeId self, const std::function<bool(live::Address)>& is_likely) {
   if (book.spares.empty()) return;
-  const auto add = [&](const membership::Roster& roster) {
+  const auto add = [&](const std::map<NodeId, live::Address>& addresses) {
     for (const NodeId spare : book.spares) {
-      if (roster.addresses().contains(spare)) book.nodes[spare] = roster.addresses().at(spare);
+      if (addresses.contains(spare)) book.nodes[spare] = addresses.at(spare);
     }
   };
-  // The map, and a node that shares the folder, may have a later configuration.
-  using protocol::Settings;
-  const Settings largest{.epoch = settings.epoch,
-                         .sites = Settings::kMaxSites,
-                         .servers = Settings::kMaxServers,
-                         .uppers = Settings::kMaxUppers};
-  if (fs::exists(folder / kJoinedFile)) add(read_joined(folder / kJoinedFile, largest));
+  add(saved_addresses(folder, settings));
   const bool has_address = book.nodes.contains(self);
   if (has_address && (std::ranges::count(book.spares, self) == 0 || is_likely(book.nodes.at(self)))) return;
   try {
     const auto store = membership::open_store(folder);
-    add(roster_of(*store, store->read({}), largest));
+    add(roster_of(*store, store->read({}), largest_like(settings)).addresses());
   } catch (const std::runtime_error&) {
     if (!has_address) throw;
   }

@@ -19,5 +19,8 @@ void add_joined(live::AddressBook& book, const std::filesystem::path& folder,
 std::vector<NodeId> never_joined(const live::AddressBook& book);
 /// Throws std::system_error.
 void save_joined(const std::filesystem::path& folder, NodeId self, const membership::Roster& roster);
+/// As the folder has last saved them. Throws InputError.
+std::map<NodeId, live::Address> saved_addresses(const std::filesystem::path& folder,
+                                                const protocol::Settings& settings);
 
 }  // namespace ranpool::daemon

@@ -3,10 +3,13 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <sstream>
 #include <thread>
 
+#include "daemon/joined.h"
 #include "membership/http_client.h"
 #include "ops/key_report.h"
+#include "ops/metrics.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -19,13 +22,22 @@ struct Process {
   std::vector<NodeId> nodes;
   std::map<NodeId, ops::KeyReport> reports = {};
   std::string silence = "does not tell of its keys";
+  std::uint32_t configuration = 0;
 };
+
+std::uint32_t configuration_in(const std::string& metrics) {
+  const std::size_t at = metrics.find('}', metrics.find(ops::kConfigurationMetric + std::string("{")));
+  std::uint32_t version = 0;
+  if (at != std::string::npos) std::istringstream(metrics.substr(at + 1, 16)) >> version;
+  return version;
+}
 
 void ask(Process& process) {
   const membership::EtcdConfig plain;
   try {
     const std::string url = fmt::format("http://{}/metrics", process.address.text());
     const std::string metrics = membership::HttpClient(plain).post({url, "", "", kPatience}, {}).body;
+    process.configuration = configuration_in(metrics);
     for (const NodeId node : process.nodes) {
       if (const auto report = ops::find_key_report(metrics, node)) process.reports[node] = *report;
     }
@@ -75,7 +87,7 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
                                                  const std::set<NodeId>& unasked) {
   const std::optional<membership::Roster> roster = try_roster(folder, settings, book);
   std::map<NodeId, live::Address> addresses = book.nodes;
-  if (roster) addresses.insert(roster->addresses().begin(), roster->addresses().end());
+  addresses.merge(roster ? std::map(roster->addresses()) : saved_addresses(folder, settings));
   std::vector<Process> processes;
   for (const auto& [node, address] : addresses) {
     if (unasked.contains(node)) continue;
@@ -94,6 +106,10 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
         note_silent(node, process.silence);
       } else if (std::string fault = fault_of(process.reports.at(node), master); !fault.empty()) {
         behind[node] = std::move(fault);
+      } else if (process.configuration > settings.version) {
+        behind[node] =
+            fmt::format("has version {} of the configuration, whose nodes this folder does not know",
+                        process.configuration);
       }
     }
   }

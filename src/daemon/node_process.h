@@ -64,7 +64,7 @@ class NodeProcess {
   node::KnownMap known_map_{never_joined(book_)};
   node::Turns turns_;
   live::News news_;
-  Editions editions_{options_.folder, deployment_, known_map_, news_};
+  Editions editions_{options_.folder, deployment_, known_map_, keys_, news_};
   std::map<NodeId, node::FolderId> folder_ids_;
   std::unique_ptr<live::FileDisk, live::FileDisk::Closer> disk_;
   SpoolClaim spool_claim_;

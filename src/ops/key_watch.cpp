@@ -32,7 +32,8 @@ KeyFile KeyWatch::read(NodeId node) const {
 }
 
 void KeyWatch::cover(int site_count) {
-  if (const std::scoped_lock lock(mutex_); std::exchange(options_.site_count, site_count) == site_count) return;
+  if (const std::scoped_lock lock(mutex_); std::exchange(options_.site_count, site_count) == site_count)
+    return;
   hold();
 }
 

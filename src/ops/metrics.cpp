@@ -124,8 +124,9 @@ class MetricsServer::Collector {
   explicit Collector(std::vector<Watched> nodes) : nodes_(std::move(nodes)) {}
 
   std::uint64_t scrapes() const { return scrapes_; }
-  void set_carriers(std::vector<Watched> nodes) {
+  void set_configuration(std::uint32_t version, std::vector<Watched> nodes) {
     const std::scoped_lock lock(mutex_);
+    configuration_ = version;
     with_carriers_ = std::move(nodes);
   }
   void set_spares(std::vector<NodeId> spares) {
@@ -169,6 +170,12 @@ class MetricsServer::Collector {
     }
     families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
     for (const NodeId spare : spares_) raise(families.back(), {{"spare", spare.name()}});
+    families.push_back(
+        flags(kConfigurationMetric, "the version of the configuration that the node has taken"));
+    for (const Watched& node : nodes_) {
+      raise(families.back(), labels_of(node));
+      families.back().metric.back().gauge.value = configuration_;
+    }
     add_key_metrics(keys_, families);
     std::erase_if(families, [](const auto& family) { return family.metric.empty(); });
     return families;
@@ -177,6 +184,7 @@ class MetricsServer::Collector {
  private:
   std::vector<Watched> nodes_;
   mutable std::mutex mutex_;
+  std::uint32_t configuration_ = 0;
   std::vector<Watched> with_carriers_ = nodes_;
   std::vector<NodeId> spares_;
   std::vector<KeyReport> keys_;
@@ -209,8 +217,8 @@ void MetricsServer::set_spares(std::vector<NodeId> spares) const {
   collector_->set_spares(std::move(spares));
 }
 
-void MetricsServer::set_carriers(std::vector<Watched> nodes) const {
-  collector_->set_carriers(std::move(nodes));
+void MetricsServer::set_configuration(std::uint32_t version, std::vector<Watched> nodes) const {
+  collector_->set_configuration(version, std::move(nodes));
 }
 
 void MetricsServer::set_keys(std::vector<KeyReport> keys) const { collector_->set_keys(std::move(keys)); }

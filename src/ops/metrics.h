@@ -11,6 +11,8 @@
 
 namespace ranpool::ops {
 
+inline constexpr const char* kConfigurationMetric = "ranpool_configuration_version";
+
 inline constexpr const char* kScrapeFile = "prometheus.yml";
 inline constexpr const char* kAlertsFile = "alerts.yml";
 
@@ -28,8 +30,8 @@ class MetricsServer {
   live::Address address() const { return address_; }
   /// The first node of each process that the pool map does not expect to run. From any thread.
   void set_spares(std::vector<NodeId> spares) const;
-  /// Of the same nodes, after a change of the configuration. From any thread.
-  void set_carriers(std::vector<Watched> nodes) const;
+  /// With the same nodes, and their carriers in that version. From any thread.
+  void set_configuration(std::uint32_t version, std::vector<Watched> nodes) const;
   /// From any thread.
   void set_keys(std::vector<KeyReport> keys) const;
   /// Returns when a scrape has begun since the call, or after this long.

@@ -1,47 +1,16 @@
 """The master key is rotated, and a site's revoked, while the pool serves."""
 
-import shutil
-from pathlib import Path
+from harness import FaultTest, Node, Pool, now, ranpool
+from harness.growth import apply, expect_all_served, join, wanted
+from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys, rejected
+from harness.tools import REFUSED
 
-from harness import FaultTest, Node, Pool, Ran, now, ranpool
-
-KEYS = Path("keys")
-STEPS = ("stage", "switch", "retire")
-BEHIND, REFUSED = 1, 2
-
-
-def keys(pool: Pool, verb: str, *words: str, check: bool = True) -> Ran:
-    return ranpool("keys", verb, pool.folder, *words, "--keys", KEYS, check=check)
-
-
-def file_of(node: Node) -> Path:
-    return node.keys / (node.name if node.kind == "site" else "master")
-
-
-def copy_to(*nodes: Node) -> None:
-    for node in nodes:
-        shutil.copy(KEYS / file_of(node).name, node.keys / "draft")
-        (node.keys / "draft").replace(file_of(node))
-
-
-def hand_out(pool: Pool, *nodes: Node) -> None:
-    """Until the operator sees that they have their keys."""
-    copy_to(*nodes)
-    others = [f"--without={node.name}" for node in pool.nodes if node not in nodes]
-    pool.expect(f"{nodes} have the keys", lambda: keys(pool, "status", *others, check=False).status == 0)
-
-
-def rejected(node: Node) -> float:
-    return node.metric("rejected_datagrams_total")
+BEHIND = 1
 
 
 class KeyChanges(FaultTest):
     def with_own_keys(self, pool: Pool) -> Pool:
-        """Serving, and each host has only its own file."""
-        for node in pool.nodes:
-            node.keys = node.host.disk / "keys"
-            node.keys.mkdir()
-        copy_to(*pool.nodes)
+        give_own_keys(*pool.nodes)
         return self.serving(pool)
 
     def expect_refusal(self, pool: Pool, verb: str, status: int, cause: str) -> None:
@@ -191,4 +160,64 @@ class KeyChanges(FaultTest):
         hand_out(pool, spare)
         pool.etcd.stop()
         self.expect_refusal(pool, "switch", REFUSED, "server-3 is a spare that may have joined")
+        pool.judge()
+
+    def test_nodes_are_applied_during_and_after_a_rotation(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, etcd=True))
+        for step, kind in zip(STEPS, ("server", "site", "site"), strict=True):
+            keys(pool, step)
+            hand_out(pool, *pool.nodes)
+            new = pool.add_host(kind)
+            give_own_keys(new)
+            self.assertEqual([file.name for file in new.folder.iterdir()], ["etcd.yaml"])
+            apply(pool)
+            pool.until_map_is_read(*pool.running())
+            join(pool, new)
+            expect_all_served(pool)
+        self.assertEqual([rejected(node) for node in pool.nodes], [0] * len(pool.nodes))
+        pool.judge()
+
+    def test_revoked_site_that_is_applied_and_added_again_stays_refused(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, etcd=True))
+        stolen = pool.add_host("site")
+        give_own_keys(stolen)
+        apply(pool)
+        join(pool, stolen)
+        expect_all_served(pool)
+        keys(pool, "revoke", stolen.name)
+        hand_out(pool, *pool.servers, pool.upper)
+        pool.kill(stolen)
+        pool.command("remove", stolen, "--force")
+        later = [pool.add_host("server"), pool.add_host("site")]
+        give_own_keys(*later)
+        apply(pool)
+        join(pool, *later, stolen)
+        self.expect_unheard(pool, stolen)
+        hand_out(pool, *pool.nodes)
+        expect_all_served(pool)
+        pool.judge()
+
+    def test_rotation_without_etcd_overlooks_no_applied_node(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, etcd=True))
+        assert pool.etcd
+        first, new = pool.servers[0], pool.add_host("server")
+        give_own_keys(new)
+        # The operator's folder learns nothing of this.
+        pool.command("apply", wanted(pool), on=first)
+        join(pool, new)
+        pool.until_map_is_read(*pool.nodes)
+        pool.etcd.stop()
+        keys(pool, "stage")
+        copy_to(*pool.nodes[:-1])
+        pool.until("the others have it", lambda: all(node.metric("key_version") for node in pool.nodes[:-1]))
+        self.expect_refusal(pool, "switch", REFUSED, "whose nodes this folder does not know")
+        self.assertIn(
+            "server-2 has other keys",
+            ranpool("keys", "switch", first.folder, "--keys", KEYS, check=False).output,
+        )
+        for step in STEPS[1:]:
+            copy_to(*pool.nodes)
+            ranpool("keys", step, first.folder, "--keys", KEYS, "--wait", 60)
+        pool.expect_service()
+        self.assertEqual([rejected(node) for node in pool.nodes], [0] * len(pool.nodes))
         pool.judge()

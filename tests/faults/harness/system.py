@@ -14,7 +14,7 @@ ENDS = Path(os.environ.get("FAULTS_ENDS", BUILD / "tests/faults")).resolve()
 PRELOAD = BUILD / "tests/faults/libfaults_host.so"
 # In memory, and seen only by this test.
 ROOT = Path("/run/faults")
-TIME_SCALE = 10
+TIME_SCALE = int(os.environ.get("FAULTS_TIME_SCALE", 10))
 
 Word = str | int | float | Path
 
