@@ -12,4 +12,4 @@
 
 **Test.** `operate.ByHandTest.APoolWithTheSameKeyFilesAndAnotherEpochIsNotHeardAndIsNamed`.
 
-**Cost.** Tools that seal datagrams must derive the key as `docs/fronthaul.md` says.
+**Cost.** Tools that seal datagrams must derive the key as `journal/fronthaul-conformance.md` says.
