@@ -271,6 +271,18 @@ TEST_F(OwnMac, AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaim
   EXPECT_EQ(mac->given_up_until(3), 3);
 }
 
+TEST_F(OwnMac, ThePatienceCountsFromWhenTheMacHeardTheNack) {
+  const auto slow = send(0);
+  end(send(1), End::kRefused);
+  idle(40);
+  end(slow, End::kAcked);
+  end(send(2), End::kAcked);
+  idle(fapi::Site::kPatience - 2);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  idle(20);
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
 TEST_F(OwnMac, ABlockThatWaitsForCreditIsNotGivenUp) {
   end(send(0), End::kFailed);
   end(send(1), End::kAcked);
@@ -487,6 +499,19 @@ TEST_F(OwnMac, ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent
   for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
     mac->on_outcome(send(1), {.end = End::kRefused, .server = {}, .waits_for_mark = true});
   EXPECT_EQ(mac->given_up_until(3), 1);
+}
+
+// Those refusals are what keeps the credit short.
+TEST_F(OwnMac, AShortCreditThatGoesToBlocksWhichCannotGoKeepsNoDroppedBlock) {
+  end(send(0), End::kFailed);
+  end(plan({{4, 0, 0, 10, 9}}).at(0), End::kFailed);
+  end(plan({{4, 1, 0, 10, 9}}).at(0), End::kAcked);
+  mac->on_credit({.pdus = 1, .antenna_prbs = 32, .is_short = true});
+  for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn) {
+    mac->on_outcome(plan({{3, 1, 0, 30, 9}}).at(0),
+                    {.end = End::kRefused, .server = {}, .waits_for_mark = true});
+  }
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3, 4));
 }
 
 // Another UE's retransmissions may take the whole carrier.

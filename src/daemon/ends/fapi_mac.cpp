@@ -295,7 +295,7 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   Process& open = process(pdu.ue, pdu.seq);
   UeWindow& own = window(pdu.ue);
   const bool is_new = pdu.seq == own.next();
-  has_new_block_ |= is_new;
+  had_credit_to_spare_ |= is_new || open.waits_for_mark;
   if (is_new) {
     own.widest = std::max<std::uint16_t>(own.blocks == 0 ? 0 : own.widest, pusch.pdu.rb_size);
     ++own.blocks;
@@ -306,8 +306,10 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
     // But a block that cannot go before an older one would keep that one for ever.
     for (Seq other = open.waits_for_mark ? pdu.seq + 1 : own.mark; other < own.next(); ++other)
       process(pdu.ue, other).idle_since = requests(pdu.ue).count;
-    if (!open.waits_for_mark) requests(pdu.ue).spare_prbs -= pusch.pdu.rb_size;
-    spare_credit_ -= pusch.pdu.rb_size * pusch.antennas;
+    if (!open.waits_for_mark) {
+      requests(pdu.ue).spare_prbs -= pusch.pdu.rb_size;
+      spare_credit_ -= pusch.pdu.rb_size * pusch.antennas;
+    }
   }
   open.owes_refusal = pdu.held_back.value_or(is_new && credit_.is_short) && open.waited == 0 &&
                       !std::exchange(open.was_held_back, true);
@@ -336,14 +338,16 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   if (slot < 0 || !any) return {};
   credit_.is_serving = !barred_ && counters_.get(node::Counter::joining) == 0;
   spare_credit_ = credit_.antenna_prbs;
-  has_new_block_ = false;
+  had_credit_to_spare_ = false;
   site_.credit_indication(slot, credit_);
   // The site's own list may change under the calls that follow.
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
   for (const PuschPdu& pdu : request_) schedule(slot, pdu);
-  // A block that waits for credit has not been forgotten, unless the MAC has some to spare for a new one.
-  if (credit_.is_short && !has_new_block_) return plan_;
+  // A block that waits for credit has not been forgotten, unless the MAC has some to spare for a new one,
+  // or for one that cannot go before an older one. The refusals of those would keep the credit short for
+  // ever.
+  if (credit_.is_short && !had_credit_to_spare_) return plan_;
   for (int index = 0; index < settings.carriers_per_site; ++index) {
     if (!has_uplink(index)) continue;
     if (Requests& its = requests_[index]; its.uncounted > 0) {
@@ -383,7 +387,10 @@ PuschPdu FapiMac::pdu_at(const phy::Pusch& pusch) const {
 
 void FapiMac::indicate(Slot slot, const PuschPdu& pdu, TbCrcStatus status) {
   const auto tell = [&](const Indication& next, TbCrcStatus its) {
-    if (Process& open = process(next.pdu.ue, next.pdu.seq); open.on_air == next.slot) open.on_air = kNoSlot;
+    if (Process& open = process(next.pdu.ue, next.pdu.seq); open.on_air == next.slot) {
+      open.on_air = kNoSlot;
+      open.idle_since = requests(next.pdu.ue).count;
+    }
     site_.crc_indication(next.slot, next.pdu, its);
   };
   if (site_.takes_any_order()) return tell({slot, pdu}, status);
@@ -408,7 +415,6 @@ bool FapiMac::may_pass(const ru::PlannedBlock& block) const {
 void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   const phy::Pusch& pusch = block.pusch;
   Process& open = process(pusch.user, block.seq);
-  open.idle_since = requests(pusch.user).count;
   open.heard = outcome.end == End::kFailed      ? Heard::kSurely
                : outcome.samples_sent != kNever ? Heard::kMaybe
                                                 : Heard::kNot;

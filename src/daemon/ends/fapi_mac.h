@@ -165,8 +165,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<Ue> ues_;
   std::vector<fapi::PuschPdu> request_;
   fapi::Credit credit_;
-  int spare_credit_ = 0;        ///< what the last request's retransmissions have left of its `antenna_prbs`
-  bool has_new_block_ = false;  ///< the last request
+  int spare_credit_ = 0;  ///< what the last request's retransmissions have left of its `antenna_prbs`
+  bool had_credit_to_spare_ = false;  ///< the last request
   std::vector<ru::PlannedBlock> plan_;
   /// By symbol, the first PRB that the plan has left free on its last carrier.
   std::array<int, kSymbolsPerSlot> free_from_{};
