@@ -36,7 +36,7 @@ def enter_namespaces() -> int:
 
 def find(name: str) -> unittest.TestCase:
     method = f"test_{name}"
-    files = [file for file in Path(__file__).parent.glob("test_*.py") if f"def {method}(" in file.read_text()]
+    files = [file for file in Path(__file__).parent.glob("*_*.py") if f"def {method}(" in file.read_text()]
     if len(files) != 1:
         sys.exit(f"{len(files)} files have a {method}")
     classes = vars(importlib.import_module(files[0].stem)).values()

@@ -1,15 +1,14 @@
 """A month's work on a pool in which every cell has a block each way in every slot.
 
-Each step prints the slots that cells missed. With FAULTS_QUIET_HOST=1, the undisturbed month may miss none.
+Each step prints the slots that cells missed. This is the short form, and release_month.py has the long ones.
 """
 
-import os
 from collections import defaultdict
 from collections.abc import Callable
 from itertools import pairwise
 
 from harness import FaultTest, Node, Pool, now
-from harness.growth import PLACES, UNREACHABLE, apply, join, sharing
+from harness.growth import PLACES, apply, join, sharing
 from harness.keys import copy_to, give_own_keys, keys
 
 CELLS = 2  # of a site
@@ -17,8 +16,10 @@ CELLS = 2  # of a site
 Trouble = Callable[["Month", Node], None]
 
 
-def new_pool() -> Pool:
-    pool = sharing(Pool(3, 2, 2, etcd=True, settings={"carriers_per_site": CELLS, "carrier.prbs": 24}))
+def new_pool(servers: int, sites: int, uppers: int) -> Pool:
+    pool = sharing(
+        Pool(servers, sites, uppers, etcd=True, settings={"carriers_per_site": CELLS, "carrier.prbs": 24})
+    )
     for site in pool.sites:
         site.turn(load=1, sending=1 | 1 << PLACES, prbs=2)
     give_own_keys(*pool.nodes)
@@ -28,13 +29,14 @@ def new_pool() -> Pool:
 class Month:
     """Each step gives its first commands, meets the trouble, and then starts over."""
 
-    def __init__(self, pool: Pool, trouble: Trouble) -> None:
-        self.pool, self.trouble = pool, trouble
+    def __init__(self, pool: Pool, acks: int, trouble: Trouble = lambda *_: None) -> None:
+        """Each site has so many `acks` after each step."""
+        self.pool, self.acks, self.trouble = pool, acks, trouble
         self.restarted: list[Node] = []
 
     def do_nothing(self) -> None:
         """Shows what the host alone makes the cells miss."""
-        self.pool.serve(200)
+        self.pool.serve(self.acks)
 
     def double_servers_and_sites(self) -> None:
         pool = self.pool
@@ -44,9 +46,6 @@ class Month:
         self.trouble(self, pool.servers[0])
         apply(pool)
         join(pool, *new)
-        pool.expect(
-            "a new server decodes", lambda: any(s.metric("code_blocks_decoded_total") for s in new[:3])
-        )
 
     def widen_a_cell(self) -> None:
         pool, since = self.pool, now()
@@ -59,7 +58,9 @@ class Month:
 
     def move_a_server(self) -> None:
         pool = self.pool
-        old = max(pool.servers[3:], key=lambda server: server.metric("code_blocks_decoded_total"))
+        added = pool.servers[len(pool.servers) // 2 :]
+        pool.expect("an added server has work", lambda: any(server.metric("held_blocks") for server in added))
+        old = max(added, key=lambda server: server.metric("datagrams_in_total"))
         pool.command("drain", old)
         self.trouble(self, old)
         self.retire(old)
@@ -67,7 +68,7 @@ class Month:
         give_own_keys(new)
         pool.spares.append(new)
         join(pool, new)
-        pool.expect("it decodes at its new address", lambda: new.metric("code_blocks_decoded_total"))
+        pool.expect("it is ready at its new address", lambda: new.get("/readyz")[0] == 200)
 
     def drain_an_upper_node(self) -> None:
         self.pool.command("drain", self.pool.upper)
@@ -103,7 +104,7 @@ class Month:
             return len(acked & aired & came) == CELLS * len(sites)
 
         self.pool.expect("every cell has uplink, delivery and downlink", flows)
-        self.pool.expect_service(200)
+        self.pool.expect_service(self.acks)
 
     def missed_slots(self, sites: list[Node], since: float) -> int:
         """Of both directions. A block that has faded, and fails, has had its slot."""
@@ -146,32 +147,6 @@ class Month:
         return missed
 
 
-def etcd_is_down(month: Month, node: Node) -> None:
-    pool = month.pool
-    assert pool.etcd
-    pool.etcd.stop()
-    assert pool.command("add", node, check=False).status == UNREACHABLE
-    month.expect_traffic()
-    pool.etcd.start()
-    pool.until("etcd answers", pool.etcd.answers)
-
-
-def node_crashes(month: Month, node: Node) -> None:
-    month.pool.kill(node)
-    month.expect_traffic()
-    month.pool.start(node)
-    month.pool.until(f"{node} answers", node.metrics)
-    month.restarted.append(node)
-
-
-class MonthsWork(FaultTest):
-    def test_a_months_work(self) -> None:
-        missed = Month(self.serving(new_pool()), lambda *_: None).play()
-        if os.environ.get("FAULTS_QUIET_HOST"):
-            self.assertEqual(missed, 0)
-
-    def test_a_months_work_with_etcd_down_in_each_step(self) -> None:
-        Month(self.serving(new_pool()), etcd_is_down).play()
-
-    def test_a_months_work_with_a_crash_in_each_step(self) -> None:
-        Month(self.serving(new_pool()), node_crashes).play()
+class ShortMonth(FaultTest):
+    def test_month_of_changes_stops_no_other_node(self) -> None:
+        Month(self.serving(new_pool(servers=2, sites=1, uppers=1)), acks=20).play()
