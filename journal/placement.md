@@ -35,7 +35,7 @@ Placement by carrier would be needed for a site whose packets alone are too much
 ## The exact rules in 0.7.0
 
 Each site has a *pair* of servers in different failure domains. It picks them by whom it hears, and names them in every plan. There is no master and no election.
-`protocol/pool_map` gives the order of choice:
+`protocol/placement` gives the order of choice:
 
 - **Owner.** Neighbouring sites go to different servers, evenly by expected load, so a surge scatters.
 - **Standby.** One of 3 to 8 for each owner, and mostly one for each shard, so a crash scatters and batches stay large.

@@ -5,7 +5,7 @@
 #include "cli/pool_folder.h"
 #include "daemon/key_survey.h"
 #include "live/system.h"
-#include "membership/roster.h"
+#include "membership/pool_map.h"
 #include "ops/key_files.h"
 
 namespace ranpool::cli {
@@ -25,7 +25,7 @@ struct Options {
 
 std::set<NodeId> nodes_named(const std::vector<std::string>& names, const Pool& pool) {
   std::set<NodeId> nodes;
-  for (const std::string& name : names) nodes.insert(membership::Roster(pool.settings).node_named(name));
+  for (const std::string& name : names) nodes.insert(membership::PoolMap(pool.settings).node_named(name));
   return nodes;
 }
 

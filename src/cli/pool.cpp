@@ -17,7 +17,7 @@ namespace ranpool::cli {
 namespace {
 
 using membership::Change;
-using membership::Roster;
+using membership::PoolMap;
 using membership::State;
 
 constexpr double kLongestWaitSeconds = 86'400;
@@ -91,19 +91,19 @@ std::string numbers_where(int count, const std::function<bool(int)>& holds) {
   return fmt::format("{}", fmt::join(runs, ", "));
 }
 
-void print_status(const membership::MapStore& store, const Roster& roster) {
-  fmt::print("Version {}, in {}\n", roster.version(), store.name());
+void print_status(const membership::MapStore& store, const PoolMap& pool_map) {
+  fmt::print("Version {}, in {}\n", pool_map.version(), store.name());
   for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite, NodeKind::kUpper}) {
-    if (kind == NodeKind::kUpper && roster.count(kind) == 1) continue;
+    if (kind == NodeKind::kUpper && pool_map.count(kind) == 1) continue;
     for (const State state : {State::kIn, State::kDraining, State::kDrained, State::kOut}) {
-      const std::string numbers = numbers_where(roster.count(kind), [&](int index) {
-        return roster.state({kind, index}) == state;
+      const std::string numbers = numbers_where(pool_map.count(kind), [&](int index) {
+        return pool_map.state({kind, index}) == state;
       });
       if (numbers.empty()) continue;
       fmt::print("{:<8} {:<9} {}\n", NodeId(kind, 0).kind_name() + "s", name_of(state), numbers);
     }
   }
-  if (const auto domains = roster.domains_in_service(); domains && *domains <= 2) {
+  if (const auto domains = pool_map.domains_in_service(); domains && *domains <= 2) {
     fmt::print("Only {} failure domains have servers in service: the loss of one would stop the uplink.\n",
                *domains);
   }
@@ -120,13 +120,13 @@ void print_turns(const membership::TurnBook& book, int sites) {
   }
 }
 
-void print_holders(const membership::TurnBook& book, const Roster& roster,
+void print_holders(const membership::TurnBook& book, const PoolMap& pool_map,
                    const protocol::Settings& settings) {
   for (int upper = 0; upper < settings.uppers && settings.uppers > 1; ++upper) {
     const auto has = [&](int site) { return book.upper_of(site, settings) == upper; };
     const std::string held = numbers_where(settings.sites, has);
-    const std::string due =
-        numbers_where(settings.sites, [&](int site) { return !has(site) && roster.home_of(site) == upper; });
+    const std::string due = numbers_where(
+        settings.sites, [&](int site) { return !has(site) && pool_map.home_of(site) == upper; });
     fmt::print("{} has {}{}\n", NodeId::upper(upper).name(), held.empty() ? "no site" : "sites " + held,
                due.empty() ? "" : "; its own that are elsewhere: " + due);
   }
@@ -174,18 +174,18 @@ void flag_turns(const Options& options, bool node::Turn::*flag) {
   print_turns(update_turns(*store, pool.settings, set_flags), pool.settings.sites);
 }
 
-Roster wait_until_drained(membership::MapStore& store, const protocol::Settings& settings,
-                          const std::vector<NodeId>& nodes, double seconds) {
+PoolMap wait_until_drained(membership::MapStore& store, const protocol::Settings& settings,
+                           const std::vector<NodeId>& nodes, double seconds) {
   using Clock = std::chrono::steady_clock;
   const auto end = Clock::now() + std::chrono::duration<double>(seconds);
   for (;;) {
     const membership::MapStore::Stored stored = store.read({});
-    Roster roster = roster_of(store, stored, settings);
-    const auto slowest = std::ranges::min(nodes, {}, [&](NodeId node) { return roster.state(node); });
-    if (roster.state(slowest) >= State::kDrained) return roster;
-    if (roster.state(slowest) == State::kIn) {
+    PoolMap pool_map = pool_map_of(store, stored, settings);
+    const auto slowest = std::ranges::min(nodes, {}, [&](NodeId node) { return pool_map.state(node); });
+    if (pool_map.state(slowest) >= State::kDrained) return pool_map;
+    if (pool_map.state(slowest) == State::kIn) {
       throw std::runtime_error(
-          fmt::format("{} was put back in service by version {}", slowest.name(), roster.version()));
+          fmt::format("{} was put back in service by version {}", slowest.name(), pool_map.version()));
     }
     if (Clock::now() >= end) {
       throw std::runtime_error(
@@ -209,7 +209,7 @@ void require_shared_storage(const Options& options, const Pool& pool, const std:
   }
 }
 
-void require_version(const Options& options, const Roster& newest) {
+void require_version(const Options& options, const PoolMap& newest) {
   if (options.if_version && newest.version() != *options.if_version)
     throw InputError(fmt::format("the map is at version {}, not {}", newest.version(), *options.if_version));
 }
@@ -229,13 +229,13 @@ void move_sites(const Options& options) {
   require_one_map(options, pool.book);
   std::vector<NodeId> sites;
   sites.reserve(options.nodes.size());
-  for (const std::string& name : options.nodes) sites.push_back(Roster(pool.settings).node_named(name));
+  for (const std::string& name : options.nodes) sites.push_back(PoolMap(pool.settings).node_named(name));
   const NodeId upper = sites.back();
   sites.pop_back();
   require_shared_storage(options, pool, options.nodes);
   const membership::TurnBook before = read_turns(options, pool.settings);
   const auto store = membership::open_store(options.folder);
-  const Roster roster = update(*store, pool.settings, [&](Roster& newest) {
+  const PoolMap pool_map = update(*store, pool.settings, [&](PoolMap& newest) {
     require_version(options, newest);
     for (const NodeId site : sites) newest.move(site, upper);
   });
@@ -260,8 +260,8 @@ void move_sites(const Options& options) {
     }
     membership::pause_for(membership::Millis(50), {});
   }
-  print_status(*store, roster);
-  print_holders(book, roster, pool.settings);
+  print_status(*store, pool_map);
+  print_holders(book, pool_map, pool.settings);
 }
 
 void change_map(const Options& options, Change change) {
@@ -273,13 +273,13 @@ void change_map(const Options& options, Change change) {
   std::map<NodeId, live::Address> joining;
   for (const std::string& word : options.nodes) {
     const std::size_t equals = change == Change::kAdd ? word.find('=') : std::string::npos;
-    nodes.push_back(Roster(pool.settings).node_named(word.substr(0, equals)));
+    nodes.push_back(PoolMap(pool.settings).node_named(word.substr(0, equals)));
     if (change == Change::kDrain && nodes.back().kind() == NodeKind::kUpper)
       require_shared_storage(options, pool, {word});
     if (equals != std::string::npos) joining[nodes.back()] = live::resolve(word.substr(equals + 1));
   }
 
-  Roster roster = update(*store, pool.settings, [&](Roster& newest) {
+  PoolMap pool_map = update(*store, pool.settings, [&](PoolMap& newest) {
     require_version(options, newest);
     newest.leave_out(pool.book.spares);
     for (const auto& [spare, address] : joining) newest.join(spare, address, pool.book, nodes);
@@ -290,15 +290,15 @@ void change_map(const Options& options, Change change) {
     }
     apply(newest, options.force ? Change::kRemoveUndrained : change, nodes);
   });
-  if (options.wait_s) roster = wait_until_drained(*store, pool.settings, nodes, *options.wait_s);
-  print_status(*store, roster);
+  if (options.wait_s) pool_map = wait_until_drained(*store, pool.settings, nodes, *options.wait_s);
+  print_status(*store, pool_map);
 }
 
 void advance_map(const Options& options) {
   const Pool pool(options.folder);
   require_one_map(options, pool.book);
   const auto store = membership::open_store(options.folder);
-  print_status(*store, update(*store, pool.settings, [&](Roster& newest) {
+  print_status(*store, update(*store, pool.settings, [&](PoolMap& newest) {
     newest.leave_out(pool.book.spares);
     newest.advance_to(options.known_version);
   }));
@@ -327,14 +327,14 @@ void add_pool_commands(CLI::App& app) {
     const Pool known(options->folder);
     const auto store = membership::open_store(options->folder);
     const auto stored = store->read({});
-    Roster roster = roster_of(*store, stored, known.settings);
-    roster.leave_out(known.book.spares);
-    if (options->json) return fmt::print("{}", roster.json());
-    print_status(*store, roster);
+    PoolMap pool_map = pool_map_of(*store, stored, known.settings);
+    pool_map.leave_out(known.book.spares);
+    if (options->json) return fmt::print("{}", pool_map.json());
+    print_status(*store, pool_map);
     if (known.settings.version > 0)
       fmt::print("The configuration is at version {}.\n", known.settings.version);
     const membership::TurnBook book = read_turns(*options, known.settings);
-    print_holders(book, roster, known.settings);
+    print_holders(book, pool_map, known.settings);
     print_turns(book, known.settings.sites);
   });
 

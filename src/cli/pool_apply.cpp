@@ -72,12 +72,12 @@ class Change {
   bool make() const {
     const auto map = membership::open_store(folder_);
     const auto store = membership::open_configuration_store(folder_);
-    const membership::MapStore::Stored roster = map->read({});
+    const membership::MapStore::Stored pool_map = map->read({});
     const membership::MapStore::Stored stored = store->read({});
     const std::optional<Configuration> in_store = of_this_pool(configuration_of(*store, stored, 0));
     std::optional<Configuration> newest = daemon::read_applied(folder_);
     if (!newest || (in_store && in_store->version >= newest->version)) newest = in_store;
-    if (const std::uint32_t named = configuration_named(roster, book_.epoch);
+    if (const std::uint32_t named = configuration_named(pool_map, book_.epoch);
         named > (newest ? newest->version : 0)) {
       throw InputError(
           fmt::format("the pool has version {} of the configuration, which {} has lost. Copy a node's {} "
@@ -89,11 +89,11 @@ class Change {
     const std::string text = next.json();
     config::Deployment applied = founding_;
     next.lay_over(applied);
-    roster_of(*map, roster, applied.settings);
+    pool_map_of(*map, pool_map, applied.settings);
     if (!options_.dry_run) {
       // Nodes take it once the map names it. A command that is cut short between the two is given again.
       if (next != in_store && !store->replace(stored, text, {})) return false;
-      update(*map, applied.settings, std::mem_fn(&membership::Roster::name_configuration));
+      update(*map, applied.settings, std::mem_fn(&membership::PoolMap::name_configuration));
       daemon::save_applied(folder_, next);
     }
     print_changes(last, next.shape);

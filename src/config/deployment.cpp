@@ -3,7 +3,7 @@
 #include "config/feasible.h"
 #include "config/keys.h"
 #include "config/reading.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 namespace ranpool::config {
 
@@ -28,7 +28,7 @@ Deployment read_deployment_file(const std::filesystem::path& file) {
     values.at("pool.site_weights")
         .fail(fmt::format("there are {} weights for {} sites", settings.site_weights.size(), settings.sites));
   }
-  settings.site_shards = protocol::PoolMap(settings).shards();
+  settings.site_shards = protocol::Placement(settings).shards();
   return deployment;
 }
 

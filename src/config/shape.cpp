@@ -8,7 +8,7 @@
 #include "config/feasible.h"
 #include "config/keys.h"
 #include "config/text.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 namespace ranpool::config {
 namespace {
@@ -213,9 +213,9 @@ Shape next_shape(const Shape& last, const Deployment& founding, const Deployment
   check_sizes(applied, {});
   check_timing(applied.settings, {});
   applied.settings.site_shards.resize(last.sites.size());
-  const protocol::PoolMap map(applied.settings);
+  const protocol::Placement placement(applied.settings);
   for (std::size_t index = 0; index < next.sites.size(); ++index)
-    next.sites[index].shard = map.shards()[index];
+    next.sites[index].shard = placement.shards()[index];
   return next;
 }
 

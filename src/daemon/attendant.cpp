@@ -125,9 +125,9 @@ membership::FollowerThread Attendant::follow_map() {
   publish_configuration();
   membership::Follower::Process process =
       following(process_.memory, process_.nodes, process_.known_map, monitor_);
-  process.on_roster = [this](const membership::Roster& roster) {
-    welcome(roster);
-    publish_spares(roster);
+  process.on_pool_map = [this](const membership::PoolMap& pool_map) {
+    welcome(pool_map);
+    publish_spares(pool_map);
   };
   process.take_configuration = std::bind_front(&Attendant::take_configuration, this);
   process.spares = never_joined(process_.book);
@@ -150,12 +150,12 @@ const protocol::Settings& Attendant::take_configuration(std::uint32_t version, c
   return settings;
 }
 
-void Attendant::welcome(const membership::Roster& roster) {
-  if (roster.addresses().size() < joined_.size() || roster.addresses() == joined_) return;
-  joined_ = roster.addresses();
-  for (const auto& [spare, address] : roster.addresses()) process_.routes.join(spare, address);
+void Attendant::welcome(const membership::PoolMap& pool_map) {
+  if (pool_map.addresses().size() < joined_.size() || pool_map.addresses() == joined_) return;
+  joined_ = pool_map.addresses();
+  for (const auto& [spare, address] : pool_map.addresses()) process_.routes.join(spare, address);
   try {
-    save_joined(process_.options.folder, process_.nodes.front(), roster);
+    save_joined(process_.options.folder, process_.nodes.front(), pool_map);
     for (const NodeId node : process_.nodes) {
       if (joined_.contains(node) && joined_.at(node) != process_.book.nodes.at(node)) has_moved_ = true;
     }
@@ -164,15 +164,15 @@ void Attendant::welcome(const membership::Roster& roster) {
   }
 }
 
-void Attendant::publish_spares(const membership::Roster& roster) const {
+void Attendant::publish_spares(const membership::PoolMap& pool_map) const {
   if (monitor_.metrics() == nullptr) return;
   // By address: the process's first node, or nobody once one of its nodes is expected to run.
   std::map<std::string, NodeId> processes;
   std::map<NodeId, live::Address> nodes = process_.book.nodes;
-  nodes.insert(roster.addresses().begin(), roster.addresses().end());
+  nodes.insert(pool_map.addresses().begin(), pool_map.addresses().end());
   for (const auto& [node, address] : nodes) {
     NodeId& first = processes.try_emplace(address.text(), node).first->second;
-    if (roster.state(node) < membership::State::kDrained) first = {};
+    if (pool_map.state(node) < membership::State::kDrained) first = {};
   }
   std::vector<NodeId> spares;
   for (const auto& [address, first] : processes) {

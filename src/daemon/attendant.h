@@ -68,8 +68,8 @@ class Attendant {
   Archivist::Limits history_limits() const;
   membership::FollowerThread follow_map();
   const protocol::Settings& take_configuration(std::uint32_t version, const std::stop_token& stop);
-  void welcome(const membership::Roster& roster);
-  void publish_spares(const membership::Roster& roster) const;
+  void welcome(const membership::PoolMap& pool_map);
+  void publish_spares(const membership::PoolMap& pool_map) const;
   void publish_configuration() const;
   void publish_keys() const;
   void tell_of_start();

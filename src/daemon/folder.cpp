@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 namespace ranpool::daemon {
 
@@ -37,8 +37,8 @@ int queues_of(const protocol::Settings& settings, NodeId node) {
 void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts) {
   settings.server_hosts = dealing_of(hosts);
   if (settings.server_hosts.empty()) return;
-  const protocol::PoolMap map(settings);
-  for (int server = 0; server < settings.servers; ++server) map.standbys_of(NodeId::server(server));
+  const protocol::Placement placement(settings);
+  for (int server = 0; server < settings.servers; ++server) placement.standbys_of(NodeId::server(server));
 }
 
 void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book, const Dealing& known) {

@@ -18,11 +18,11 @@ namespace fs = std::filesystem;
 namespace {
 
 /// Without addresses if an earlier pool has left the file.
-membership::Roster read_joined(const fs::path& file, const protocol::Settings& settings) {
+membership::PoolMap read_joined(const fs::path& file, const protocol::Settings& settings) {
   const std::string text = config::read_file(file, "saved pool map");
   const nlohmann::json document = nlohmann::json::parse(text, nullptr, false);
   if (document.contains("epoch_ns") && document["epoch_ns"] != settings.epoch)
-    return membership::Roster(settings);
+    return membership::PoolMap(settings);
   try {
     return {settings, text};
   } catch (const InputError& error) {
@@ -61,7 +61,7 @@ void add_joined(live::AddressBook& book, const fs::path& folder, const protocol:
   if (has_address && (std::ranges::count(book.spares, self) == 0 || is_likely(book.nodes.at(self)))) return;
   try {
     const auto store = membership::open_store(folder);
-    add(roster_of(*store, store->read({}), largest_like(settings)).addresses());
+    add(pool_map_of(*store, store->read({}), largest_like(settings)).addresses());
   } catch (const std::runtime_error&) {
     if (!has_address) throw;
   }
@@ -77,8 +77,8 @@ std::vector<NodeId> never_joined(const live::AddressBook& book) {
   return spares;
 }
 
-void save_joined(const fs::path& folder, NodeId self, const membership::Roster& roster) {
-  live::replace_file(folder / kJoinedFile, roster.json(), self.name());
+void save_joined(const fs::path& folder, NodeId self, const membership::PoolMap& pool_map) {
+  live::replace_file(folder / kJoinedFile, pool_map.json(), self.name());
 }
 
 }  // namespace ranpool::daemon

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "membership/roster.h"
+#include "membership/pool_map.h"
 
 /// The addresses of spares that have joined. A node keeps the last that it saw, so that it can reach them
 /// after a restart while the pool map is away.
@@ -18,7 +18,7 @@ void add_joined(live::AddressBook& book, const std::filesystem::path& folder,
 /// The book's spares that are not known to have joined. Only those are out in a map that does not name them.
 std::vector<NodeId> never_joined(const live::AddressBook& book);
 /// Throws std::system_error.
-void save_joined(const std::filesystem::path& folder, NodeId self, const membership::Roster& roster);
+void save_joined(const std::filesystem::path& folder, NodeId self, const membership::PoolMap& pool_map);
 /// As the folder has last saved them. Throws InputError.
 std::map<NodeId, live::Address> saved_addresses(const std::filesystem::path& folder,
                                                 const protocol::Settings& settings);

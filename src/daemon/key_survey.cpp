@@ -65,14 +65,14 @@ std::string fault_of(const ops::KeyReport& report, const ops::KeyFile& master) {
   return fmt::format("has other keys, of version {}", report.version);
 }
 
-std::optional<membership::Roster> try_roster(const std::filesystem::path& folder,
-                                             const protocol::Settings& settings,
-                                             const live::AddressBook& book) {
+std::optional<membership::PoolMap> try_pool_map(const std::filesystem::path& folder,
+                                                const protocol::Settings& settings,
+                                                const live::AddressBook& book) {
   try {
     const auto store = membership::open_store(folder);
-    membership::Roster roster = roster_of(*store, store->read({}), settings);
-    roster.leave_out(book.spares);
-    return roster;
+    membership::PoolMap pool_map = pool_map_of(*store, store->read({}), settings);
+    pool_map.leave_out(book.spares);
+    return pool_map;
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
@@ -85,9 +85,9 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
                                                  const protocol::Settings& settings,
                                                  const live::AddressBook& book,
                                                  const std::set<NodeId>& unasked) {
-  const std::optional<membership::Roster> roster = try_roster(folder, settings, book);
+  const std::optional<membership::PoolMap> pool_map = try_pool_map(folder, settings, book);
   std::map<NodeId, live::Address> addresses = book.nodes;
-  addresses.merge(roster ? std::map(roster->addresses()) : saved_addresses(folder, settings));
+  addresses.merge(pool_map ? std::map(pool_map->addresses()) : saved_addresses(folder, settings));
   std::vector<Process> processes;
   for (const auto& [node, address] : addresses) {
     if (unasked.contains(node)) continue;
@@ -98,7 +98,7 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
 
   std::map<NodeId, std::string> behind;
   const auto note_silent = [&](NodeId node, const std::string& why) {
-    if (!roster || roster->state(node) != membership::State::kOut) behind[node] = why;
+    if (!pool_map || pool_map->state(node) != membership::State::kOut) behind[node] = why;
   };
   for (const Process& process : processes) {
     for (const NodeId node : process.nodes) {

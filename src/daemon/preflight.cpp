@@ -54,9 +54,9 @@ bool has_left(NodeId spare, live::Address address, const fs::path& folder,
               const protocol::Settings& settings) {
   try {
     const auto store = membership::open_store(folder);
-    const membership::Roster roster = roster_of(*store, store->read({}), settings);
-    return roster.state(spare) == membership::State::kOut ||
-           (roster.addresses().contains(spare) && roster.addresses().at(spare).host != address.host);
+    const membership::PoolMap pool_map = pool_map_of(*store, store->read({}), settings);
+    return pool_map.state(spare) == membership::State::kOut ||
+           (pool_map.addresses().contains(spare) && pool_map.addresses().at(spare).host != address.host);
   } catch (const std::runtime_error&) {
     return false;
   }

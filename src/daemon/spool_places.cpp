@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr const char* kLabelFile = "label";
 constexpr std::chrono::seconds kLook(1);
 
-struct Place {
+struct SpoolPlace {
   fs::path folder;  ///< relative, if it is inside the node's folder
   fs::path mount;   ///< empty if it is there whenever the node's folder is
   /// What of its disk is mounted there. If a bind mount was made before its source's disk was mounted, only
@@ -30,9 +30,9 @@ struct Place {
   fs::path root = {};
   /// Of the folder, if it has a mount. Only this tells two disks at one mount point apart.
   std::string label = {};
-  bool operator==(const Place&) const = default;
-  bool is_at(const Place& other) const { return folder == other.folder && has_mount_of(other); }
-  bool has_mount_of(const Place& other) const { return mount == other.mount && root == other.root; }
+  bool operator==(const SpoolPlace&) const = default;
+  bool is_at(const SpoolPlace& other) const { return folder == other.folder && has_mount_of(other); }
+  bool has_mount_of(const SpoolPlace& other) const { return mount == other.mount && root == other.root; }
 };
 
 bool is_within(const fs::path& inner, const fs::path& outer) {
@@ -73,9 +73,9 @@ std::string unescaped(std::string word) {
   return word;
 }
 
-Place place_of(const fs::path& folder, const fs::path& node_folder) {
+SpoolPlace place_of(const fs::path& folder, const fs::path& node_folder) {
   const fs::path home = resolved(node_folder);
-  Place place{resolved(home / folder), {}};
+  SpoolPlace place{resolved(home / folder), {}};
   std::ifstream mounts("/proc/self/mountinfo");
   for (std::string skipped, root, point; mounts >> skipped >> skipped >> skipped >> root >> point;
        std::getline(mounts, skipped)) {
@@ -120,7 +120,7 @@ class Places {
     std::ifstream file(file_);
     if (!file && errno != ENOENT) troubles_.push_back("cannot read " + file_.string());
     is_readable_ = troubles_.empty();
-    for (Place place; file >> place.folder >> place.mount; noted_.push_back(std::exchange(place, {}))) {
+    for (SpoolPlace place; file >> place.folder >> place.mount; noted_.push_back(std::exchange(place, {}))) {
       // 0.4.0 noted no root and no label.
       if (file.peek() == ' ' && file >> place.root) {
         if (file.peek() == ' ') file >> place.label;
@@ -128,14 +128,14 @@ class Places {
           place.label.clear();
         continue;
       }
-      const Place now = place_of(place.folder, options.folder);
+      const SpoolPlace now = place_of(place.folder, options.folder);
       place.root = now.mount == place.mount ? now.root : fs::path();
       lacks_roots_ |= !place.root.empty();
     }
     // Releases up to 0.3.0 noted nothing.
-    std::vector<Place> all = noted_;
+    std::vector<SpoolPlace> all = noted_;
     if (all.empty()) all = {place_of(spool_folder({.folder = {}, .node = options.node}), options.folder)};
-    for (const Place& place : all) look_at(place);
+    for (const SpoolPlace& place : all) look_at(place);
     // Nothing can be written behind such a link, and its mount is not known yet.
     notes_here_ |= awaited_ == here_ && dangling_link(spool_).empty();
   }
@@ -143,7 +143,7 @@ class Places {
   /// Says whether the only place that may be written is there.
   std::function<bool()> test_of_mount() const {
     return [awaited = awaited_, home = home_] {
-      const Place now = place_of(awaited.folder, home);
+      const SpoolPlace now = place_of(awaited.folder, home);
       return now.mount == awaited.mount && (awaited.root.empty() || now.root == awaited.root);
     };
   }
@@ -166,12 +166,12 @@ class Places {
     if (whole_since_ > swapped_) swapped_out_.clear();
   }
   void save() {
-    std::vector<Place> wanted = others_;
+    std::vector<SpoolPlace> wanted = others_;
     wanted.insert(wanted.end(), swapped_out_.begin(), swapped_out_.end());
     if (notes_here_ && std::ranges::count(wanted, here_) == 0) wanted.push_back(here_);
     if (!is_readable_ || (wanted == noted_ && !lacks_roots_)) return;
     std::ostringstream text;
-    for (const Place& place : wanted) {
+    for (const SpoolPlace& place : wanted) {
       text << place.folder << ' ' << place.mount;
       if (!place.root.empty()) text << ' ' << place.root;
       if (!place.label.empty()) text << ' ' << place.label;
@@ -198,13 +198,13 @@ class Places {
   const fs::path& file() const { return file_; }
 
  private:
-  void look_at(const Place& place) {
+  void look_at(const SpoolPlace& place) {
     if (place.is_at(here_) && (place.label.empty() || place.label == here_.label)) {
       notes_here_ = !noted_.empty();
       return;
     }
     const fs::path folder = home_ / place.folder;
-    const Place now = place_of(place.folder, home_);
+    const SpoolPlace now = place_of(place.folder, home_);
     if (place.is_at(here_)) {
       // It is written all the same, since the other may have been replaced for good.
       troubles_.push_back(fmt::format("an earlier life had another disk in {}, with '{}' in its file `{}`",
@@ -245,16 +245,16 @@ class Places {
   fs::path spool_;
   std::int64_t epoch_;
   fs::path file_;
-  Place here_;
-  Place awaited_;
+  SpoolPlace here_;
+  SpoolPlace awaited_;
   bool is_readable_ = true;
   bool lacks_roots_ = false;
   bool notes_here_ = false;
-  std::vector<Place> swapped_out_;
+  std::vector<SpoolPlace> swapped_out_;
   live::WallNanos swapped_ = 0;  ///< when the present label was first seen
   std::atomic<live::WallNanos> whole_since_ = 0;
-  std::vector<Place> noted_;
-  std::vector<Place> others_;  ///< which may have files that are not read
+  std::vector<SpoolPlace> noted_;
+  std::vector<SpoolPlace> others_;  ///< which may have files that are not read
   std::vector<std::string> troubles_;
 };
 

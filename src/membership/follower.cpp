@@ -76,19 +76,19 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
   try {
     MapStore::Stored stored = store_->read(stop);
     follow_configuration(stored, stop);
-    Roster roster = roster_of(*store_, stored, *settings_);
-    roster.leave_out(process_.spares);
-    if (obeyed_ && roster.version() <= obeyed_->version() && roster.members() != obeyed_->members()) {
+    PoolMap pool_map = pool_map_of(*store_, stored, *settings_);
+    pool_map.leave_out(process_.spares);
+    if (obeyed_ && pool_map.version() <= obeyed_->version() && pool_map.members() != obeyed_->members()) {
       return give_up(
           Trouble::kGoneBack,
           fmt::format("{0} has gone back from version {1} to {2}. Put the newer map back, or repeat "
                       "the commands that this one lacks and run `ranpool pool advance DIR {1}`",
-                      store_->name(), obeyed_->version(), roster.version()));
+                      store_->name(), obeyed_->version(), pool_map.version()));
     }
     // First, so that a node that is called back into service knows since when.
-    process_.known_map->learn(roster.members());
-    obey(roster);
-    report_drained(stored, roster, stop);
+    process_.known_map->learn(pool_map.members());
+    obey(pool_map);
+    report_drained(stored, pool_map, stop);
     if (std::exchange(trouble_, Trouble::kNone) != Trouble::kNone)
       process_.log(false, "the pool map is back: " + store_->name());
     return stored;
@@ -100,12 +100,12 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
 void Follower::follow_configuration(const MapStore::Stored& map, const std::stop_token& stop) {
   const std::uint32_t named = configuration_named(map, settings_->epoch);
   if (named <= settings_->version || !process_.take_configuration) return;
-  const Roster before(*settings_);
+  const PoolMap before(*settings_);
   settings_ = &process_.take_configuration(named, stop);
   keeper_.set_settings(*settings_);
   followed_ = followed_by(*settings_, process_.nodes);
   for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite, NodeKind::kUpper}) {
-    for (int index = before.count(kind); index < Roster(*settings_).count(kind); ++index)
+    for (int index = before.count(kind); index < PoolMap(*settings_).count(kind); ++index)
       process_.spares.emplace_back(kind, index);
   }
   // The map's version need not have moved, and must not seem to have gone back.
@@ -122,15 +122,15 @@ void Follower::stop_retired() {
   }
 }
 
-void Follower::obey(const Roster& roster) {
-  if (obeyed_ == roster) return;
-  for (const auto& [node, folder] : roster.retired()) process_.known_map->retire(node, folder);
+void Follower::obey(const PoolMap& pool_map) {
+  if (obeyed_ == pool_map) return;
+  for (const auto& [node, folder] : pool_map.retired()) process_.known_map->retire(node, folder);
   stop_retired();
   std::string news;
   int changes = 0;
   for (const NodeId node : followed_) {
     if (is_retired(node)) continue;
-    const State state = roster.state(node);
+    const State state = pool_map.state(node);
     const bool changed = state != (obeyed_ ? obeyed_->state(node) : State::kIn);
     // A site's word to its upper node is for one version: one that was missed here may have called it back.
     if (state == State::kDraining && std::ranges::count(process_.nodes, node, &Hosted::id) == 0)
@@ -140,29 +140,29 @@ void Follower::obey(const Roster& roster) {
       process_.duty(node).set_leaving(state != State::kIn);
     if (changed && changes++ == 0) news = fmt::format("{} is {}", node.name(), name_of(state));
   }
-  obeyed_ = roster;
-  if (process_.on_roster) process_.on_roster(roster);
-  set_gauge(node::Counter::map_version, roster.version());
+  obeyed_ = pool_map;
+  if (process_.on_pool_map) process_.on_pool_map(pool_map);
+  set_gauge(node::Counter::map_version, pool_map.version());
   if (changes == 0) return;
-  process_.log(false, fmt::format("pool map version {}: {}{}", roster.version(), news,
+  process_.log(false, fmt::format("pool map version {}: {}{}", pool_map.version(), news,
                                   changes > 1 ? fmt::format(", and {} more changed", changes - 1) : ""));
 }
 
 // Against the very version whose orders were obeyed, so that a drain that was called off is not reported.
-void Follower::report_drained(const MapStore::Stored& stored, Roster roster, const std::stop_token& stop) {
+void Follower::report_drained(const MapStore::Stored& stored, PoolMap pool_map, const std::stop_token& stop) {
   draining_ = false;
   for (const NodeId id : followed_) {
-    if (roster.state(id) != State::kDraining || is_retired(id)) continue;
+    if (pool_map.state(id) != State::kDraining || is_retired(id)) continue;
     draining_ = true;
     node::Duty& duty = process_.duty(id);
     // The end of a scenario's event may have called it off.
     duty.set_leaving(true);
-    if (duty.has_left()) roster.set(id, State::kDrained);
+    if (duty.has_left()) pool_map.set(id, State::kDrained);
   }
-  if (obeyed_ == roster) return;
-  roster.next_version();
+  if (obeyed_ == pool_map) return;
+  pool_map.next_version();
   try {
-    store_->replace(stored, roster.json(), stop);
+    store_->replace(stored, pool_map.json(), stop);
   } catch (const std::runtime_error&) {
     // A site needs no right to write, since its upper node reports it too.
     if (process_.nodes.front().id.kind() != NodeKind::kSite) throw;

@@ -27,7 +27,7 @@ class Follower {
     /// Called for each version that changes a followed node, and when the store goes or comes back.
     std::function<void(bool trouble, const std::string& text)> log = [](bool, const std::string&) {};
     /// Called with each new version, before the nodes see it.
-    std::function<void(const Roster&)> on_roster = {};
+    std::function<void(const PoolMap&)> on_pool_map = {};
     /// Those of the address book.
     std::vector<NodeId> spares = {};
     /// An upper node's.
@@ -54,8 +54,8 @@ class Follower {
   void enter_folder(const std::stop_token& stop);
   void stop_retired();
   bool is_retired(NodeId node) const { return retired_.contains(node); }
-  void obey(const Roster& roster);
-  void report_drained(const MapStore::Stored& stored, Roster roster, const std::stop_token& stop);
+  void obey(const PoolMap& pool_map);
+  void report_drained(const MapStore::Stored& stored, PoolMap pool_map, const std::stop_token& stop);
   void set_gauge(node::Counter gauge, std::int64_t value) const;
 
   const protocol::Settings* settings_;
@@ -63,7 +63,7 @@ class Follower {
   TurnKeeper keeper_;
   Process process_;
   std::vector<NodeId> followed_;  ///< its own servers and sites, or all sites and upper nodes
-  std::optional<Roster> obeyed_;
+  std::optional<PoolMap> obeyed_;
   std::set<NodeId> retired_;  ///< of its own
   bool has_entered_folder_ = false;
   std::int64_t heard_ = 0;  ///< datagrams, at the last look

@@ -73,15 +73,16 @@ TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,
   return naming(store, [&] { return stored.text ? TurnBook(settings, *stored.text) : TurnBook(); });
 }
 
-Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const protocol::Settings& settings) {
-  return naming(store, [&] { return stored.text ? Roster(settings, *stored.text) : Roster(settings); });
+PoolMap pool_map_of(const MapStore& store, const MapStore::Stored& stored,
+                    const protocol::Settings& settings) {
+  return naming(store, [&] { return stored.text ? PoolMap(settings, *stored.text) : PoolMap(settings); });
 }
 
-Roster update(MapStore& store, const protocol::Settings& settings,
-              const std::function<void(Roster&)>& change) {
-  Roster after(settings);
+PoolMap update(MapStore& store, const protocol::Settings& settings,
+               const std::function<void(PoolMap&)>& change) {
+  PoolMap after(settings);
   swap_in(store, [&](const MapStore::Stored& stored) -> std::optional<std::string> {
-    const Roster before = after = roster_of(store, stored, settings);
+    const PoolMap before = after = pool_map_of(store, stored, settings);
     change(after);
     if (after == before) return std::nullopt;
     if (after.version() == before.version()) after.next_version();

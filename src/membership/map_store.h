@@ -6,7 +6,7 @@
 #include <memory>
 #include <stop_token>
 
-#include "membership/roster.h"
+#include "membership/pool_map.h"
 #include "membership/turn_book.h"
 
 namespace ranpool::membership {
@@ -59,7 +59,8 @@ inline Stores open_stores(const std::filesystem::path& folder, const protocol::S
 /// These throw InputError, with the store's name, for a damaged text.
 TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,
                       const protocol::Settings& settings);
-Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const protocol::Settings& settings);
+PoolMap pool_map_of(const MapStore& store, const MapStore::Stored& stored,
+                    const protocol::Settings& settings);
 
 /// The version of the configuration that it takes to read the map. 0 also for one that is damaged, or another
 /// pool's.
@@ -67,8 +68,8 @@ std::uint32_t configuration_named(const MapStore::Stored& map, std::int64_t epoc
 
 /// Applies `change` to the newest map and stores it as the next version, from the start again whenever
 /// another writer comes first. Returns the map as it then stands. Writes nothing if nothing changes.
-Roster update(MapStore& store, const protocol::Settings& settings,
-              const std::function<void(Roster&)>& change);
+PoolMap update(MapStore& store, const protocol::Settings& settings,
+               const std::function<void(PoolMap&)>& change);
 TurnBook update_turns(MapStore& store, const protocol::Settings& settings,
                       const std::function<void(TurnBook&)>& change);
 

@@ -6,7 +6,7 @@ namespace {
 constexpr int kTries = 8;
 }  // namespace
 
-void TurnKeeper::serve(node::Turns& turns, const std::optional<Roster>& map, const std::stop_token& stop) {
+void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, const std::stop_token& stop) {
   for (int tries = 0; tries < kTries; ++tries) {
     const std::uint64_t asked = turns.asked();
     read(stop);
@@ -26,7 +26,7 @@ void TurnKeeper::serve(node::Turns& turns, const std::optional<Roster>& map, con
   }
 }
 
-bool TurnKeeper::enter(const Folders& folders, const Roster& map, const std::stop_token& stop) {
+bool TurnKeeper::enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop) {
   read(stop);
   TurnBook book = book_;
   return replace_folders(folders, map, book, stop) && write(std::move(book), stop);
@@ -47,7 +47,7 @@ bool TurnKeeper::write(TurnBook book, const std::stop_token& stop) {
   return true;
 }
 
-bool TurnKeeper::replace_folders(Folders folders, const Roster& map, TurnBook& book,
+bool TurnKeeper::replace_folders(Folders folders, const PoolMap& map, TurnBook& book,
                                  const std::stop_token& stop) const {
   std::erase_if(folders, [&](const auto& entry) {
     const auto& [node, folder] = entry;
@@ -57,9 +57,9 @@ bool TurnKeeper::replace_folders(Folders folders, const Roster& map, TurnBook& b
   if (folders.empty()) return true;
   // Read after the book, so it has retired whatever the book's folders replaced.
   const MapStore::Stored stored = stores_.map->read(stop);
-  const Roster before = roster_of(*stores_.map, stored, *settings_);
+  const PoolMap before = pool_map_of(*stores_.map, stored, *settings_);
   std::erase_if(folders, [&](const auto& entry) { return before.is_retired(entry.first, entry.second); });
-  Roster after = before;
+  PoolMap after = before;
   for (const auto& [node, folder] : folders) after.retire(node, book.folders.at(node));
   if (after != before && !stores_.map->replace(stored, after.json(), stop)) return false;
   for (const auto& [node, folder] : folders) book.folders[node] = folder;

@@ -19,15 +19,16 @@ class TurnKeeper {
   void set_settings(const protocol::Settings& settings) { settings_ = &settings; }
   /// Reads the turns, and grants all of the node's wishes with one write. `map` is as last read, if it has
   /// been.
-  void serve(node::Turns& turns, const std::optional<Roster>& map, const std::stop_token& stop);
+  void serve(node::Turns& turns, const std::optional<PoolMap>& map, const std::stop_token& stop);
   /// Gives these folders their places. False if another writer came first.
-  bool enter(const Folders& folders, const Roster& map, const std::stop_token& stop);
+  bool enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop);
 
  private:
   void read(const std::stop_token& stop);
   bool write(TurnBook book, const std::stop_token& stop);
   /// Retires in the map those that they replace, and then notes them in `book`.
-  bool replace_folders(Folders folders, const Roster& map, TurnBook& book, const std::stop_token& stop) const;
+  bool replace_folders(Folders folders, const PoolMap& map, TurnBook& book,
+                       const std::stop_token& stop) const;
 
   const protocol::Settings* settings_;
   Stores stores_;

@@ -23,7 +23,7 @@ class CompressedGrid final : public nr::PuschSamples {
   int antennas() const override { return antennas_; }
   float quantisation() const override;
   void read(int first, int prbs, int gain_shift, nr::Iq* out, std::size_t stride) const override;
-  Place place_of(int position) const override;
+  Location location_of(int position) const override;
   void prefetch(int first, int prbs) const override;
 
  private:

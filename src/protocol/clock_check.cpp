@@ -44,7 +44,7 @@ std::optional<Nanos> lower_median(std::array<Nanos, Size> values, std::size_t le
 }
 
 std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
-  if (self.kind() == NodeKind::kSite) return PoolMap(settings).ranking(self.index());
+  if (self.kind() == NodeKind::kSite) return Placement(settings).ranking(self.index());
   std::vector<NodeId> sites;
   for (int site = 0; site < settings.sites; ++site) {
     if (self.kind() == NodeKind::kServer || settings.upper_of_site(site) == self.index())

@@ -4,8 +4,8 @@
 #include "node/node.h"
 #include "protocol/edition.h"
 #include "protocol/incarnations.h"
+#include "protocol/placement.h"
 #include "protocol/planted.h"
-#include "protocol/pool_map.h"
 #include "protocol/settings.h"
 #include "protocol/timing.h"
 

@@ -18,7 +18,10 @@ Settings widest_of(Settings next, const Settings& last) {
 }  // namespace
 
 Edition::Edition(Settings applied, const Settings& last, std::vector<std::string> names)
-    : exact(std::move(applied)), widest(widest_of(exact, last)), map(exact), site_names(std::move(names)) {}
+    : exact(std::move(applied)),
+      widest(widest_of(exact, last)),
+      placement(exact),
+      site_names(std::move(names)) {}
 
 bool have_same_carriers(const Settings& one, const Settings& other, int first_site, int end_site) {
   for (int id = first_site * one.carriers_per_site; id < end_site * one.carriers_per_site; ++id) {

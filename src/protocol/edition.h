@@ -3,7 +3,7 @@
 #include <functional>
 #include <utility>
 
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 namespace ranpool::protocol {
 
@@ -20,7 +20,7 @@ struct Edition {
   /// The same with each carrier at its widest in this process's life, since a peer may not have narrowed it
   /// yet. A width is only a limit, and changes the meaning of no message.
   const Settings widest;
-  const PoolMap map;
+  const Placement placement;
   const std::vector<std::string> site_names;
 };
 

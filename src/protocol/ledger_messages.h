@@ -184,7 +184,7 @@ struct HandedOn {
 };
 
 /// Upper node: what do you hold, and what have you freed, of the site's places from `first` on? They are
-/// counted within the site. The server also releases at once each copy that it names.
+/// counted within the site. The server also relays at once each copy that it names.
 struct Census {
   static constexpr std::uint8_t kType = 130;
   std::uint16_t site = 0;

@@ -311,7 +311,7 @@ struct SlotLoad {
 // To and from an upper node.
 
 /// Server: a held block. Without its bytes it is a reminder, which gets a Confirm, a Lacking or nothing.
-struct Release {
+struct Relay {
   static constexpr std::uint8_t kType = 96;
   CopyId block;
   Origin origin = {};

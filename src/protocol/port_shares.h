@@ -19,7 +19,7 @@ struct PortShares {
   std::int64_t submissions;  ///< in, from the upper layers; half as much again in a surge's first slot
   std::int64_t uplink;       ///< in: samples, and copies of blocks
   std::int64_t spare;        ///< in: the rest
-  std::int64_t downlink;     ///< out, beside copies and releases
+  std::int64_t downlink;     ///< out, beside copies and relays
   /// Out of an upper node's port, which is as fast. With a surge's half as much again it still fits.
   std::int64_t upper_submissions;
 

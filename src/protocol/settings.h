@@ -97,7 +97,7 @@ struct Settings {
   int cores_per_server = 16;
   /// Parts of a server that each run a share of its sites on one core at a time. All servers have as many.
   int shards = 1;
-  /// Each site's shard, the same on every server, from PoolMap::shards. It may be empty if there is only one.
+  /// Each site's shard, the same on every server, from Placement::shards. With one shard it may be empty.
   std::vector<std::uint8_t> site_shards;
   /// Racks, to which servers are dealt in turn. 0 if none are given.
   int domains = 0;

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 namespace ranpool::ru {
 namespace {
@@ -47,11 +47,11 @@ Examiner::Examiner(protocol::Context& context, const SiteRoll& roll)
       size_exam_(context, patience_) {
   seats_.reserve(kSeats);
   open_.reserve(patience_ / kPressEvery + 2);
-  grow(protocol::PoolMap(context.settings));
+  grow(protocol::Placement(context.settings));
 }
 
-void Examiner::grow(const protocol::PoolMap& map) {
-  ranking_ = map.ranking(context_.self.index());
+void Examiner::grow(const protocol::Placement& placement) {
+  ranking_ = placement.ranking(context_.self.index());
   records_.resize(ranking_.size());
   publish();
 }

@@ -22,7 +22,7 @@ namespace ranpool::ru {
 class Examiner {
  public:
   Examiner(protocol::Context& context, const SiteRoll& roll);
-  void grow(const protocol::PoolMap& map);
+  void grow(const protocol::Placement& placement);
 
   /// Something that the pair owed the site came late, or not at all.
   void on_bad_result();

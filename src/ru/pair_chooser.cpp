@@ -25,20 +25,20 @@ PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll, Exami
       examiner_(examiner),
       overdue_(static_cast<int>(4 + 2 * context.settings.fibre_delay / kSlotTime)),
       gone_(2 * overdue_) {
-  const protocol::PoolMap map(context.settings);
-  for (const NodeId id : map.ranking(context.self.index())) candidates_.push_back({.id = id});
+  const protocol::Placement placement(context.settings);
+  for (const NodeId id : placement.ranking(context.self.index())) candidates_.push_back({.id = id});
   for (std::size_t rank = kFirstFew; rank < candidates_.size(); ++rank) candidates_[rank].unanswered = gone_;
   // The first two get the benefit of the doubt, and the rest must be heard first.
   candidates_[owner_].last.has_partner = true;
   candidates_[standby_].last.has_partner = true;
 }
 
-void PairChooser::grow(const protocol::PoolMap& map) {
+void PairChooser::grow(const protocol::Placement& placement) {
   const protocol::Pair present = pair();
   std::vector<Candidate> by_server(context_.settings.servers, {.id = {}, .unanswered = gone_});
   for (const Candidate& known : candidates_) by_server[known.id.index()] = known;
   candidates_.clear();
-  for (const NodeId id : map.ranking(context_.self.index())) {
+  for (const NodeId id : placement.ranking(context_.self.index())) {
     if (id == present.owner) owner_ = candidates_.size();
     if (id == present.standby) standby_ = candidates_.size();
     candidates_.emplace_back(by_server[id.index()]).id = id;

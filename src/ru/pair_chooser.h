@@ -18,7 +18,7 @@ class PairChooser {
   PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner);
 
   /// The pair stays, and moves to the new first two as it would to servers that have returned.
-  void grow(const protocol::PoolMap& map);
+  void grow(const protocol::Placement& placement);
 
   void on_presence(const node::Datagram& datagram, const protocol::Presence& presence);
   /// The server has tried a whole block.

@@ -62,8 +62,8 @@ class RadioUnit final : public node::Node {
     const int site = context_.self.index();
     if (const Edition* later = context_.later_edition()) {
       context_.adopt(later->widest);
-      examiner_.grow(later->map);
-      chooser_.grow(later->map);
+      examiner_.grow(later->placement);
+      chooser_.grow(later->placement);
       uplink_.grow();
       clock_.grow();
       held_.hold(*later, true);

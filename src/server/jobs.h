@@ -41,7 +41,7 @@ struct DecodeJob final : ServerJob {
   std::optional<std::bitset<kMostCodeBlocks>> skipped;
   protocol::BlockCheck check = protocol::BlockCheck::kPool;
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck
-  bool is_unkept = false;   ///< as in Progress
+  bool is_unkept = false;   ///< as in PartialDecoding
   phy::Decoding decoding;
   std::array<Buffer, phy::kMaxTransmissions> samples;  ///< the last is filled from `runs`
   fronthaul::SampleRuns runs;

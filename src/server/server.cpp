@@ -6,10 +6,10 @@
 namespace ranpool::server {
 namespace {
 
-int lanes_of(const protocol::Settings& settings, const protocol::PoolMap& map, NodeId server) {
+int lanes_of(const protocol::Settings& settings, const protocol::Placement& placement, NodeId server) {
   if (settings.policy != protocol::Policy::kDedicated) return 1;
   int owned = 0;
-  for (int site = 0; site < settings.sites; ++site) owned += map.pair(site).owner == server ? 1 : 0;
+  for (int site = 0; site < settings.sites; ++site) owned += placement.pair(site).owner == server ? 1 : 0;
   return std::clamp(owned, 1, settings.cores_per_server);
 }
 
@@ -47,7 +47,7 @@ class Server final : public node::Node {
 Shared::Shared(const protocol::Settings& settings, NodeId server, node::Host& host)
     : self(server),
       liveness(settings, server, [&host](int part) { host.part(part).hurry(); }),
-      lanes(lanes_of(settings, liveness.map(), server)),
+      lanes(lanes_of(settings, liveness.placement(), server)),
       books(settings, lanes),
       spool(settings, server, host.part(0)) {}
 

@@ -23,18 +23,18 @@ class Shard final : public node::Node {
         books_(shared.books),
         peers_(context_, shared.liveness,
                [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
-        releaser_(context_),
-        sites_(context_, peers_, releaser_, shared.lanes),
+        relayer_(context_),
+        sites_(context_, peers_, relayer_, shared.lanes),
         jobs_(context_),
         admission_(context_, peers_, shared.books),
         parts_{context_, peers_, sites_, jobs_, admission_},
-        store_(context_, peers_, sites_, releaser_, shared.spool),
+        store_(context_, peers_, sites_, relayer_, shared.spool),
         soft_(context_, peers_),
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
         drain_(context_, peers_, sites_, store_),
-        recovery_(context_, sites_, jobs_, store_, releaser_),
-        census_(context_, store_, releaser_),
+        recovery_(context_, sites_, jobs_, store_, relayer_),
+        census_(context_, store_, relayer_),
         clock_(context_),
         ticks_(0, 1) {}
 
@@ -54,7 +54,7 @@ class Shard final : public node::Node {
              recovery_.on_site_datagram(datagram);
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
       admission_.policy().on_handed_in(datagram.arrived, datagram.messages.size());
-      good = !releaser_.on_datagram(datagram) || from_upper(datagram);
+      good = !relayer_.on_datagram(datagram) || from_upper(datagram);
       census_.flush();
     } else {
       good = !peers_.on_datagram(datagram) || from_server(datagram);
@@ -94,18 +94,18 @@ class Shard final : public node::Node {
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
     // The first shard writes the spool for the others, which may not have left.
-    if (drain_.has_left() && context_.host.duty(context_.self).has_left()) releaser_.tell_handed_on();
-    if (drain_.has_left()) return std::min({tick, releaser_.release_remaining(), store_.write_spool()});
+    if (drain_.has_left() && context_.host.duty(context_.self).has_left()) relayer_.tell_handed_on();
+    if (drain_.has_left()) return std::min({tick, relayer_.relay_remaining(), store_.write_spool()});
     const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a NACK must be able to rely on its having left.
-    return std::min({wake, sites_.flush(), peers_.flush(), releaser_.on_time(spare)});
+    return std::min({wake, sites_.flush(), peers_.flush(), relayer_.on_time(spare)});
   }
 
   void grow(const Edition& edition) {
     context_.adopt(edition.widest);
     context_.job_settings = &edition.widest;
-    peers_.grow(edition.map);
-    releaser_.grow();
+    peers_.grow(edition.placement);
+    relayer_.grow();
     sites_.grow();
     admission_.grow(peers_, books_);
     store_.grow();
@@ -178,14 +178,14 @@ class Shard final : public node::Node {
           if (drain_.has_left()) return true;
           return for_each_entry<Submission>(payload, [&](const Submission& submission, Bytes blocks) {
             if (submission.site >= context_.settings.sites) return context_.may_be_behind();
-            if (releaser_.tenures().may_submit(datagram.envelope.from.index(), submission.site,
-                                               submission.slot)) {
+            if (relayer_.tenures().may_submit(datagram.envelope.from.index(), submission.site,
+                                              submission.slot)) {
               // It may be of a carrier that this server does not know yet, and other sites' follow it.
               if (!downlink_.on_submission(datagram, submission, blocks))
                 context_.count(node::Counter::bad_messages);
               return true;
             }
-            releaser_.correct(datagram.envelope.from, submission.site);
+            relayer_.correct(datagram.envelope.from, submission.site);
             return true;
           });
         case Tenure::kType:
@@ -194,16 +194,16 @@ class Shard final : public node::Node {
           });
         case Pulse::kType:
           return for_each_entry<Pulse>(
-              payload, [&](const Pulse& pulse) { releaser_.on_pulse(datagram.envelope.from, pulse); });
+              payload, [&](const Pulse& pulse) { relayer_.on_pulse(datagram.envelope.from, pulse); });
         case Confirm::kType:
           return store_.on_confirms(datagram.envelope.boot, payload);
         case Receipt::kType:
           return for_each_entry<Receipt>(payload, [&](const Receipt& receipt) {
-            releaser_.on_receipt(datagram.envelope.from, store_.find(receipt.block));
+            relayer_.on_receipt(datagram.envelope.from, store_.find(receipt.block));
           });
         case Lacking::kType:
           return for_each_entry<Lacking>(payload, [&](const Lacking& lacking) {
-            if (HeldBlock* block = store_.find(lacking.block)) releaser_.on_lacking(*block);
+            if (HeldBlock* block = store_.find(lacking.block)) relayer_.on_lacking(*block);
           });
         case Census::kType:
           return for_each_entry<Census>(payload, [&](const Census& census) {
@@ -211,7 +211,7 @@ class Shard final : public node::Node {
           });
         case Hello::kType:
           return for_each_entry<Hello>(
-              payload, [&](const Hello& hello) { releaser_.on_hello(datagram.envelope.from, hello); });
+              payload, [&](const Hello& hello) { relayer_.on_hello(datagram.envelope.from, hello); });
         default:
           return false;
       }
@@ -221,7 +221,7 @@ class Shard final : public node::Node {
   Context context_;
   HostBooks& books_;
   Peers peers_;
-  Releaser releaser_;
+  Relayer relayer_;
   Sites sites_;
   JobQueue jobs_;
   ShardAdmission admission_;

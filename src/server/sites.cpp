@@ -18,15 +18,11 @@ void hear(Site& site, Slot slot, NodeId partner) {
 
 }  // namespace
 
-Sites::Sites(protocol::Context& context, const Peers& peers, Releaser& releaser, int lanes)
-    : context_(context),
-      peers_(peers),
-      releaser_(releaser),
-      by_index_(context.settings.sites),
-      lanes_(lanes) {
+Sites::Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, int lanes)
+    : context_(context), peers_(peers), relayer_(relayer), by_index_(context.settings.sites), lanes_(lanes) {
   const protocol::Settings& settings = context.settings;
   for (int index = 0, next_lane = 0; index < settings.sites; ++index) {
-    const protocol::Pair pair = map().pair(index);
+    const protocol::Pair pair = placement().pair(index);
     const int lane = pair.owner == context.self ? next_lane++ : index;
     if (pair.has(context.self)) add(index, lane);
   }
@@ -85,11 +81,11 @@ void Sites::echo(Site& site) const {
   if (site.heard <= site.echoed) return;
   const bool caught_up = site.planned >= site.behind_until && site.heard <= site.planned + kPlanGapSlots;
   protocol::Presence presence{site.heard, peers_.any_up(), caught_up, leaving_};
-  if (releaser_.misses_upper_of(site.index)) presence.misses |= protocol::Presence::kUpper;
+  if (relayer_.misses_upper_of(site.index)) presence.misses |= protocol::Presence::kUpper;
   if (peers_.is_cut_from(site.partner)) presence.misses |= protocol::Presence::kPartner;
   site.outbox.add(presence);
   site.echoed = site.heard;
-  releaser_.keep_in_touch(site.index);
+  relayer_.keep_in_touch(site.index);
 }
 
 Nanos Sites::flush() {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "server/liveness/peers.h"
-#include "server/storage/releaser.h"
+#include "server/storage/relayer.h"
 
 namespace ranpool::server {
 
@@ -32,7 +32,7 @@ struct Site {
 /// has to say, so messages wait for company for as long as they can.
 class Sites {
  public:
-  Sites(protocol::Context& context, const Peers& peers, Releaser& releaser, int lanes);
+  Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, int lanes);
   void grow() {
     by_index_.resize(context_.settings.sites);
     listed_.reserve(context_.settings.sites);
@@ -46,7 +46,7 @@ class Sites {
   /// Adds none, so null too for a site that has asked nothing of this server.
   const Site* known(int index) const { return by_index_[index]; }
   std::deque<Site>& all() { return sites_; }
-  const protocol::PoolMap& map() const { return peers_.map(); }
+  const protocol::Placement& placement() const { return peers_.placement(); }
 
   /// Whether the pair is this server and one in another failure domain.
   bool serves(protocol::Pair pair) const;
@@ -72,7 +72,7 @@ class Sites {
 
   protocol::Context& context_;
   const Peers& peers_;
-  Releaser& releaser_;
+  Relayer& relayer_;
   std::vector<Site*> by_index_;
   std::deque<Site> sites_;
   std::vector<Site*> listed_;

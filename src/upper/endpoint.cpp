@@ -25,7 +25,7 @@ class Endpoint final : public node::Node {
   Endpoint(const Settings& settings, int index, node::Host& host, Application& application, TellProgram tell)
       : context_(settings, NodeId::upper(index), host, kArenaBytes, kPrefaultBytes),
         application_(application),
-        map_(settings),
+        placement_(settings),
         servers_(context_),
         clock_(context_, application.shares_storage()),
         submissions_(context_.timing.submitted, 2),
@@ -36,8 +36,8 @@ class Endpoint final : public node::Node {
                                 Counter::sites_held, Counter::sites_covered, Counter::sites_declined})
       context_.counters.set(gauge, 0);
     context_.counters.set(Counter::awaits_turn, 1);
-    if (application.shares_storage()) succession_.emplace(shared_, map_, seats_);
-    claim_dealt_sites(map_);
+    if (application.shares_storage()) succession_.emplace(shared_, placement_, seats_);
+    claim_dealt_sites(placement_);
     read_ledgers();
   }
 
@@ -46,7 +46,7 @@ class Endpoint final : public node::Node {
     if (!is_serving_) return;
     const bool is_server = context_.is_server(datagram.envelope.from);
     if (!context_.accepts(datagram)) {
-      if (is_server && context_.is_of_this_pool(datagram.envelope)) take_releases(datagram);
+      if (is_server && context_.is_of_this_pool(datagram.envelope)) take_relays(datagram);
     } else if (!(is_server ? from_server(datagram) : from_site(datagram))) {
       context_.count(Counter::bad_messages);
     }
@@ -85,10 +85,10 @@ class Endpoint final : public node::Node {
   /// Whether a peer may rightly take this node for the site's, though it does not serve it.
   bool may_have_had(int site) const { return succession_ && site >= 0 && site < context_.settings.sites; }
 
-  void claim_dealt_sites(const PoolMap& map) {
+  void claim_dealt_sites(const Placement& placement) {
     for (int site = 0; !succession_ && site < context_.settings.sites; ++site) {
       if (context_.settings.upper_of_site(site) != context_.self.index() || seats_.contains(site)) continue;
-      seats_.try_emplace(site, shared_, site, map.pair(site)).first->second.claim(0);
+      seats_.try_emplace(site, shared_, site, placement.pair(site)).first->second.claim(0);
       if (is_serving_) added_.insert(site);
     }
   }
@@ -102,14 +102,14 @@ class Endpoint final : public node::Node {
       with_nodes.servers = later->exact.servers;
       with_nodes.uppers = later->exact.uppers;
       with_nodes.site_uppers = later->exact.site_uppers;
-      grow(with_nodes, later->map);
+      grow(with_nodes, later->placement);
       held_.hold(*later, !have_same_carriers(now, later->exact, 0, now.sites));
     }
     const Edition* due = held_.tick();
     if (due == nullptr) return;
     if (tell_) {
       tell_(*due);
-      grow(due->exact, due->map);
+      grow(due->exact, due->placement);
     } else if (is_concerned_by(due->exact)) {
       context_.host.log(
           true,
@@ -126,7 +126,7 @@ class Endpoint final : public node::Node {
     return false;
   }
 
-  void grow(const Settings& later, const PoolMap& map) {
+  void grow(const Settings& later, const Placement& placement) {
     context_.adopt(later);
     servers_.grow();
     boots_.grow(later.servers);
@@ -135,8 +135,8 @@ class Endpoint final : public node::Node {
     for (auto& [site, seat] : seats_) {
       if (seat.link() != nullptr) seat.link()->grow();
     }
-    if (succession_) succession_->grow(map);
-    claim_dealt_sites(map);
+    if (succession_) succession_->grow(placement);
+    claim_dealt_sites(placement);
   }
 
   /// Returns whether it has all that it must wait for.
@@ -220,18 +220,18 @@ class Endpoint final : public node::Node {
     });
   }
 
-  bool on_releases(NodeId server, Bytes payload) {
-    return for_each_entry<Release>(payload, [&](const Release& release, Bytes block) {
-      const int index = context_.settings.site_of_user(release.block.user);
+  bool on_relays(NodeId server, Bytes payload) {
+    return for_each_entry<Relay>(payload, [&](const Relay& relay, Bytes block) {
+      const int index = context_.settings.site_of_user(relay.block.user);
       SiteLink* site = find(index);
-      return site != nullptr ? site->on_release(server, release, block) : may_have_had(index);
+      return site != nullptr ? site->on_relay(server, relay, block) : may_have_had(index);
     });
   }
 
   // A server that has been replaced may still have the last copy of a block.
-  void take_releases(const node::Datagram& datagram) {
+  void take_relays(const node::Datagram& datagram) {
     fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-      return type != Release::kType || on_releases(datagram.envelope.from, payload);
+      return type != Relay::kType || on_relays(datagram.envelope.from, payload);
     });
   }
 
@@ -267,7 +267,7 @@ class Endpoint final : public node::Node {
             return !succession_ || succession_->attendance().on_present(server, uppers);
           });
         default:
-          return type == Release::kType && on_releases(server, payload);
+          return type == Relay::kType && on_relays(server, payload);
       }
     });
   }
@@ -358,7 +358,7 @@ class Endpoint final : public node::Node {
 
   Context context_;
   Application& application_;
-  PoolMap map_;
+  Placement placement_;
   ServerLinks servers_;
   Calls calls_{context_, application_};
   Boots boots_{context_};

@@ -72,7 +72,7 @@ void Ledger::load(Key key, const Line& line) {
 }
 
 void Ledger::keep(const Keyed<Span>& span) {
-  Place& its = place(span.line.user);
+  SpansOfPlace& its = place(span.line.user);
   if (span.line.kind == Kind::kFloor) {
     its.floor = span.line.next;
     its.floor_key = span.key;
@@ -98,8 +98,8 @@ Ledger::Key Ledger::take_key() {
 // The floor goes first, and a user's last span last, so that no cursor goes back if the host fails meanwhile.
 void Ledger::erase_lowest() {
   constexpr std::size_t kMostAtOnce = 256;
-  const auto size_of = [](const Place& its) { return its.ranges.size() + its.digests.size(); };
-  Place& its = *std::ranges::max_element(places_, {}, size_of);
+  const auto size_of = [](const SpansOfPlace& its) { return its.ranges.size() + its.digests.size(); };
+  SpansOfPlace& its = *std::ranges::max_element(places_, {}, size_of);
   if (size_of(its) < 2) throw InputError("the application's most_entries is too low for a site of this pool");
   std::vector<std::pair<Seq, Key>> lowest;
   for (const auto& [span, key] : its.ranges) lowest.emplace_back(span.next, key);
@@ -233,7 +233,7 @@ void Ledger::follow_syncs() {
 
 template <typename Visit>
 void Ledger::for_each_span(UserId user, Seq first, Seq next, Visit visit) const {
-  const Place& its = place(user);
+  const SpansOfPlace& its = place(user);
   for (const auto& range : its.ranges) {
     if (range.line.first < next && (range.line.next > first || range.line.first == first)) visit(range);
   }
@@ -309,7 +309,7 @@ std::vector<Generation> Ledger::open_generations(UserId user) const {
 }
 
 Generation Ledger::top(UserId user) const {
-  const Place& its = place(user);
+  const SpansOfPlace& its = place(user);
   Seq highest = std::max(first_seq(head_.base), its.floor);
   for (const auto& range : its.ranges) highest = std::max(highest, range.line.next);
   if (!its.digests.empty()) highest = std::max(highest, its.digests.rbegin()->first);
@@ -328,7 +328,7 @@ bool Ledger::has_passed(UserId user, Seq begun, RunId run) const {
 
 std::vector<std::pair<Span, std::int64_t>> Ledger::missing() const {
   std::vector<std::pair<Span, std::int64_t>> gaps;
-  for (const Place& its : places_) {
+  for (const SpansOfPlace& its : places_) {
     for (const auto& [gap, key] : its.ranges) {
       if (!gap.is_missing) continue;
       auto blocks = static_cast<std::int64_t>(gap.next - gap.first);

@@ -96,7 +96,7 @@ class Ledger {
     T line;
     Key key = 0;
   };
-  struct Place {
+  struct SpansOfPlace {
     std::vector<Keyed<Span>> ranges;          ///< in the order made, so the busy one is last
     std::multimap<Seq, Keyed<Span>> digests;  ///< by number. A fault can leave thousands
     Seq floor = 0;
@@ -114,8 +114,8 @@ class Ledger {
     Seq next = 0;
   };
 
-  Place& place(UserId user) { return places_[user - first_user_]; }
-  const Place& place(UserId user) const { return places_[user - first_user_]; }
+  SpansOfPlace& place(UserId user) { return places_[user - first_user_]; }
+  const SpansOfPlace& place(UserId user) const { return places_[user - first_user_]; }
   void load(Key key, const Line& line);
   void keep(const Keyed<Span>& span);
   Key take_key();
@@ -136,7 +136,7 @@ class Ledger {
   std::map<RunId, Keyed<Run>> runs_;
   std::vector<BootTag> roll_;
   std::map<std::size_t, Key> roll_keys_;  ///< by first server
-  std::vector<Place> places_;
+  std::vector<SpansOfPlace> places_;
   std::vector<Synced> synced_;
   std::vector<Key> free_keys_;
   std::deque<Unsynced> unsynced_;

@@ -8,7 +8,7 @@ using Phase = PairNotice::Phase;
 
 // Echoes only spare the site from repeating itself, so they can wait to share a datagram.
 constexpr Slot kEchoSlots = 4;
-// A block is released before its mark is reported, so one that is this much later has met a fault.
+// A block is relayed before its mark is reported, so one that is this much later has met a fault.
 constexpr Slot kWantSlots = 8;
 // A site that is removed while it runs reports until it has drained, and is left to do so.
 constexpr Slot kSilentSlots = slot_at(millis(100));
@@ -48,14 +48,14 @@ void SiteLink::greet(bool asks_for_run) {
   plain.flush();
 }
 
-bool SiteLink::on_release(NodeId server, const Release& release, Bytes block) {
+bool SiteLink::on_relay(NodeId server, const Relay& relay, Bytes block) {
   // One that this node does not know yet will remind it of the block.
-  const NodeId other = context_.is_server(release.other_holder) ? release.other_holder : NodeId();
-  if (!is_own(release.block.block()) || (other != release.other_holder && !context_.may_be_behind()))
+  const NodeId other = context_.is_server(relay.other_holder) ? relay.other_holder : NodeId();
+  if (!is_own(relay.block.block()) || (other != relay.other_holder && !context_.may_be_behind()))
     return false;
-  // A holder keeps releasing only while it hears from this node.
+  // A holder keeps relaying only while it hears from this node.
   Outbox& outbox = servers_.to(server, index());
-  const Copy copy{release.block, release.origin, block, release.slot, release.snr, {server, other}};
+  const Copy copy{relay.block, relay.origin, block, relay.slot, relay.snr, {server, other}};
   const Places::Reply reply = places_.on_copy(copy);
   if (reply == Places::Reply::kConfirm) handing_.confirm(copy.id, copy.holders);
   if (reply == Places::Reply::kLacking) outbox.add(Lacking{copy.id});

@@ -39,7 +39,7 @@ class SiteLink {
 
   /// These return whether the datagram or the message was good.
   bool on_datagram(const node::Datagram& datagram);
-  bool on_release(NodeId server, const protocol::Release& release, Bytes block);
+  bool on_relay(NodeId server, const protocol::Relay& relay, Bytes block);
   /// These three are for once a slot. The last is only for a node that has its turns, and its `questions` is
   /// as for Census::tick.
   void follow_syncs() { places_.follow_syncs(); }

@@ -16,17 +16,17 @@ constexpr Slot kLongestAnnounceGap = slot_at(millis(50));
 
 }  // namespace
 
-Succession::Succession(const SiteLink::Shared& shared, const protocol::PoolMap& map, Seats& seats)
+Succession::Succession(const SiteLink::Shared& shared, const protocol::Placement& placement, Seats& seats)
     : shared_(shared),
       context_(shared.context),
       boots_(shared.boots),
       seats_(seats),
       attendance_(context_, boots_, shared.servers) {
-  grow(map);
+  grow(placement);
 }
 
-void Succession::grow(const protocol::PoolMap& map) {
-  map_ = &map;
+void Succession::grow(const protocol::Placement& placement) {
+  placement_ = &placement;
   attendance_.grow();
   for (auto upper = static_cast<int>(duties_.size()); upper < context_.settings.uppers; ++upper)
     duties_.push_back(&context_.host.duty(NodeId::upper(upper)));
@@ -163,7 +163,7 @@ void Succession::claim(int site) {
   its.is_ordered = false;
   its.asked.reset();
   its.refusal.reset();
-  seats_.try_emplace(site, shared_, site, map_->pair(site)).first->second.claim(its.claimed);
+  seats_.try_emplace(site, shared_, site, placement_->pair(site)).first->second.claim(its.claimed);
 }
 
 // Nobody has been told of this term, and the last holder claims the ledger again. So it has lost nothing.

@@ -16,8 +16,8 @@ class Succession {
   static constexpr Slot kHandoverSlots = slot_at(millis(32));
 
   /// The arguments, and what `shared` names, outlive it.
-  Succession(const SiteLink::Shared& shared, const protocol::PoolMap& map, Seats& seats);
-  void grow(const protocol::PoolMap& map);
+  Succession(const SiteLink::Shared& shared, const protocol::Placement& placement, Seats& seats);
+  void grow(const protocol::Placement& placement);
 
   Attendance& attendance() { return attendance_; }
   /// A server's or the site's word of whom it follows. Returns whether it was good.
@@ -78,7 +78,7 @@ class Succession {
   SiteLink::Shared shared_;
   protocol::Context& context_;
   const Boots& boots_;
-  const protocol::PoolMap* map_ = nullptr;
+  const protocol::Placement* placement_ = nullptr;
   Seats& seats_;
   Attendance attendance_;
   std::vector<node::Duty*> duties_;  ///< by upper node

@@ -23,7 +23,7 @@ class SentAgain : public WholePool {
     stage.start(kUpper);
   }
   std::ptrdiff_t sent_with_bytes() const {
-    return std::ranges::count_if(stage.sent<protocol::Release>(), &protocol::Release::length);
+    return std::ranges::count_if(stage.sent<protocol::Relay>(), &protocol::Relay::length);
   }
 };
 
@@ -44,7 +44,7 @@ TEST_F(SentAgain, ALostConfirmationIsMadeGoodByAReminder) {
   stage.passes = {};
   stage.run_for(millis(50));
   EXPECT_EQ(held(), 0);
-  EXPECT_GT(std::ssize(stage.sent<protocol::Release>()), sent_with_bytes());
+  EXPECT_GT(std::ssize(stage.sent<protocol::Relay>()), sent_with_bytes());
 }
 
 TEST_F(SentAgain, ABacklogPassesAPortThatLetsNoDatagramOfSeveralPacketsThrough) {

@@ -9,7 +9,7 @@ using testing::IsEmpty;
 
 class Replacement : public WholePool {
  protected:
-  Replacement() : pair(protocol::PoolMap(stage.settings).pair(0)) {
+  Replacement() : pair(protocol::Placement(stage.settings).pair(0)) {
     stage.logging = false;
     third = NodeId::server(3 - pair.owner.index() - pair.standby.index());
   }

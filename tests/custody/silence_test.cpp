@@ -105,7 +105,7 @@ TEST_F(Silence, RestartsInTurnWhileACrashedSiteIsAwayPageUntilAcceptedAndCountNo
 
 TEST_F(Silence, ARestartIsNotForgivenUntilItsBlocksAreCopiedAgain) {
   stage.passes = [this](const fake::Packet& packet, NodeId /*to*/) {
-    return !packet.has(protocol::Release::kType) &&
+    return !packet.has(protocol::Relay::kType) &&
            !(packet.has(protocol::Copy::kType) && cell.mark(kUser) > 0);
   };
   send(1);

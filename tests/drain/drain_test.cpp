@@ -149,7 +149,8 @@ TEST(SiteDrain, ASiteLeavesOnceTheApplicationHasAllThatItBegan) {
   const NodeId upper = NodeId::upper(0);
   Simulator simulator(pool(3, "{at_s: 0.015, do: kill, node: upper-0, for_s: 0.04}"));
   simulator.run_until(kOrdered);
-  simulator.edit_map([&](membership::Roster& roster) { roster.set(site, membership::State::kDraining); });
+  simulator.edit_map(
+      [&](membership::PoolMap& pool_map) { pool_map.set(site, membership::State::kDraining); });
   ASSERT_TRUE(run_until_left(simulator, site));
   EXPECT_GT(simulator.now(), millis(55));
   const std::int64_t acked = simulator.counter(site, Counter::acked);
@@ -160,7 +161,7 @@ TEST(SiteDrain, ASiteLeavesOnceTheApplicationHasAllThatItBegan) {
   EXPECT_EQ(simulator.counter(site, Counter::acked), acked);
   EXPECT_EQ(simulator.counter(site, Counter::slots_aired), aired);
 
-  simulator.edit_map([&](membership::Roster& roster) { roster.set(site, membership::State::kIn); });
+  simulator.edit_map([&](membership::PoolMap& pool_map) { pool_map.set(site, membership::State::kIn); });
   EXPECT_TRUE(simulator.check().safe);
   EXPECT_GT(simulator.counter(site, Counter::acked), acked);
   EXPECT_GT(simulator.counter(site, Counter::slots_aired), aired);

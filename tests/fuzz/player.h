@@ -108,10 +108,10 @@ class Player {
     }
     for (const auto& [run] : packet.entries<protocol::RunContext>()) note_report(packet, run);
     // No run sends a block before it is recorded, so such a one is an earlier run's.
-    for (const auto& release : packet.entries<protocol::Release>())
-      note_name(release.block, recorded_.contains(stage_.settings.site_of_user(release.block.user))
-                                   ? release.origin.run
-                                   : ~release.block.run);
+    for (const auto& relay : packet.entries<protocol::Relay>())
+      note_name(relay.block, recorded_.contains(stage_.settings.site_of_user(relay.block.user))
+                                 ? relay.origin.run
+                                 : ~relay.block.run);
     node_->on_datagram({*envelope, packet.messages(), now_}, now_);
   }
 

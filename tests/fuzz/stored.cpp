@@ -39,8 +39,8 @@ class Folder {
   void map(const std::string& text) const {
     put(membership::kMapFile, text);
     const auto store = membership::open_store(path_);
-    const std::string saved = roster_of(*store, store->read({}), settings_).json();
-    if (membership::Roster(settings_, saved).json() != saved) std::abort();
+    const std::string saved = pool_map_of(*store, store->read({}), settings_).json();
+    if (membership::PoolMap(settings_, saved).json() != saved) std::abort();
   }
   void joined(const std::string& text) const {
     put(daemon::kJoinedFile, text);

@@ -14,11 +14,12 @@ class StoreTest : public testing::TestWithParam<std::string> {
   StoreTest() {
     if (GetParam() != "file") etcd.emplace(GetParam() == "secure_etcd").write_config(folder);
   }
-  Roster set(NodeId node, State state) const {
-    return update(*open_store(folder.path()), settings, [&](Roster& roster) { roster.set(node, state); });
+  PoolMap set(NodeId node, State state) const {
+    return update(*open_store(folder.path()), settings,
+                  [&](PoolMap& pool_map) { pool_map.set(node, state); });
   }
-  Roster stored() const {
-    return update(*open_store(folder.path()), settings, [](Roster&) {});
+  PoolMap stored() const {
+    return update(*open_store(folder.path()), settings, [](PoolMap&) {});
   }
   FollowerThread follow(Millis first_wait = Millis(60'000)) {
     return {settings,

@@ -17,7 +17,7 @@ TEST(FileStore, OpensAMapThatNamesItsInode) {
   "inode": "12 34", "format": 2, "version": 7, "servers": 2, "sites": 1, "nodes": {"server-1": "out"}})";
   const protocol::Settings settings;
   const auto store = open_store(folder.path());
-  EXPECT_EQ(roster_of(*store, store->read({}), settings).members(),
+  EXPECT_EQ(pool_map_of(*store, store->read({}), settings).members(),
             (node::Members{7, {{kServer, {true, 7}}}}));
 }
 
@@ -41,9 +41,9 @@ TEST_P(StoreTest, RacingWritersLoseNoChange) {
     });
   }
   for (auto& writer : writers) writer.get();
-  const Roster roster = stored();
-  EXPECT_EQ(roster.version(), kChanges);
-  for (int site = 0; site < kChanges; ++site) EXPECT_EQ(roster.state(NodeId::site(site)), State::kOut);
+  const PoolMap pool_map = stored();
+  EXPECT_EQ(pool_map.version(), kChanges);
+  for (int site = 0; site < kChanges; ++site) EXPECT_EQ(pool_map.state(NodeId::site(site)), State::kOut);
 }
 
 TEST_P(StoreTest, ANodeGetsItsOrdersAndItsAnswerGetsBack) {
@@ -77,30 +77,30 @@ TEST_P(StoreTest, ADamagedMapLeavesTheLastOrdersStanding) {
 
 TEST_P(StoreTest, AStoreThatHasGoneBackIsNotObeyedUntilItIsAdvanced) {
   const std::string old = set(kServer, State::kOut).json();
-  const Roster newest = set(kServer, State::kIn);
+  const PoolMap newest = set(kServer, State::kIn);
   const FollowerThread follower = follow();
   const auto store = open_store(folder.path());
   ASSERT_TRUE(store->replace(store->read({}), old, {}));
   ASSERT_TRUE(shows(Counter::map_unreachable, 1));
   EXPECT_FALSE(duty.is_leaving());
   EXPECT_EQ(known_map.members(), newest.members());
-  update(*store, settings, [&](Roster& roster) { roster.advance_to(newest.version()); });
+  update(*store, settings, [&](PoolMap& pool_map) { pool_map.advance_to(newest.version()); });
   ASSERT_TRUE(shows(Counter::map_unreachable, 0));
   EXPECT_EQ(known_map.members(), (node::Members{3, {{kServer, {true, 3, false, 3}}}}));
   EXPECT_EQ(warnings, 1);
 }
 
 TEST_P(StoreTest, AdvancingHasADrainedNodeSaySoAgain) {
-  Roster roster = set(kServer, State::kDrained);
-  roster.advance_to(7);
-  EXPECT_EQ(roster.state(kServer), State::kDraining);
+  PoolMap pool_map = set(kServer, State::kDrained);
+  pool_map.advance_to(7);
+  EXPECT_EQ(pool_map.state(kServer), State::kDraining);
 }
 
 TEST_P(StoreTest, AdvancingAddsNobodyAnew) {
   set(kServer, State::kOut);
-  Roster roster = set(kServer, State::kIn);
-  roster.advance_to(7);
-  EXPECT_EQ(roster.members(), (node::Members{8, {{kServer, {false, 2, false, 2}}}}));
+  PoolMap pool_map = set(kServer, State::kIn);
+  pool_map.advance_to(7);
+  EXPECT_EQ(pool_map.members(), (node::Members{8, {{kServer, {false, 2, false, 2}}}}));
 }
 
 TEST_P(StoreTest, AnUpperNodeWritesThatItsSiteHasDrained) {

@@ -52,16 +52,16 @@ TEST(Outbox, GivesALongEntryADatagramThatOnlyShortMessagesShare) {
   const std::array<std::size_t, 8> sizes = {900, 65'000, 65'536, 900, 150'000, 20, kMaxEntryBytes, 900};
   const auto packets = fake::compose({}, {NodeId::server(2), 3}, NodeId::upper(0), 77, [&](Outbox& outbox) {
     for (Seq seq = 0; seq < sizes.size(); ++seq) {
-      outbox.add_with(Release{{1, 7, seq}}, fake::block_of(7, seq, sizes[seq]));
+      outbox.add_with(Relay{{1, 7, seq}}, fake::block_of(7, seq, sizes[seq]));
       outbox.add(Repeat{{1, 7, seq}});
     }
   });
   std::vector<std::vector<Seq>> released;
   for (const fake::Packet& packet : packets) {
     std::vector<Seq>& own = released.emplace_back();
-    packet.for_each(Release::kType, [&](Bytes payload, Slot /*slot*/) {
-      EXPECT_TRUE(for_each_entry<Release>(payload, [&](const Release& release, Bytes bytes) {
-        const Seq seq = own.emplace_back(release.block.seq);
+    packet.for_each(Relay::kType, [&](Bytes payload, Slot /*slot*/) {
+      EXPECT_TRUE(for_each_entry<Relay>(payload, [&](const Relay& relay, Bytes bytes) {
+        const Seq seq = own.emplace_back(relay.block.seq);
         return std::ranges::equal(bytes, fake::block_of(7, seq, sizes.at(seq)));
       }));
     });

@@ -155,7 +155,7 @@ TEST(NeighbouringReleases, AnOptionalMessageIsSkippedAndTheRestOfItsDatagramIsRe
   stage.run_until(millis(10));
   stage.play({NodeId::server(0)}, NodeId::upper(0), [&](auto& outbox) {
     outbox.add(FromALaterRelease{7});
-    outbox.add_with(protocol::Release{{stage.run(), 1, 0}, {stage.run()}, NodeId::server(1)},
+    outbox.add_with(protocol::Relay{{stage.run(), 1, 0}, {stage.run()}, NodeId::server(1)},
                     fake::block_of(1, 0));
   });
   stage.say({NodeId::site(0)}, NodeId::upper(0), stage.run(), protocol::Mark{{1, 1}});

@@ -137,10 +137,10 @@ struct TwoStandbys : SmallPool {
 
 // Each wide block takes over half of a slot of one server, and sites 0 and 3 share an owner.
 TEST_F(TwoStandbys, TakeAllThatTheirOwnerHasNoTimeFor) {
-  const protocol::PoolMap map(stage.settings);
-  ASSERT_EQ(map.pair(0), (protocol::Pair{kOwner, kStandby}));
-  ASSERT_EQ(map.pair(3), (protocol::Pair{kOwner, kSpare}));
-  ASSERT_EQ(map.pair(2).owner, kSpare);
+  const protocol::Placement placement(stage.settings);
+  ASSERT_EQ(placement.pair(0), (protocol::Pair{kOwner, kStandby}));
+  ASSERT_EQ(placement.pair(3), (protocol::Pair{kOwner, kSpare}));
+  ASSERT_EQ(placement.pair(2).owner, kSpare);
   constexpr Slot kSlots = 40;
   for (const int site : {0, 1, 2, 3}) {
     for (Slot slot = 0; slot < kSlots; ++slot)

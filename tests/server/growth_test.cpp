@@ -18,7 +18,7 @@ config::Deployment founding() {
   settings.time_scale = 50;
   settings.kept_bytes = 4 << 20;
   settings.held_bytes = 16 << 20;
-  settings.site_shards = protocol::PoolMap(settings).shards();
+  settings.site_shards = protocol::Placement(settings).shards();
   settings.may_grow = true;
   return deployment;
 }
@@ -121,7 +121,7 @@ TEST_P(Growth, NoCellMissesASlotWhileServersAndSitesAreAdded) {
   stage.run_for(millis(1));
   for (int site = 0; site < 10; ++site)
     EXPECT_EQ(stage.sent<protocol::PlanHeader>(NodeId::site(site)).back().pair,
-              editions.back().map.pair(site));
+              editions.back().placement.pair(site));
   expect_no_slot_missed();
 }
 

@@ -35,7 +35,7 @@ class LinkDealing : public testing::TestWithParam<int> {
   /// Returns the share of the link that was granted in each slot.
   std::vector<double> play(const std::function<void(Slot)>& before_plans = {}) {
     const protocol::Settings& settings = stage.settings;
-    const protocol::PoolMap map(settings);
+    const protocol::Placement placement(settings);
     const protocol::Timing timing(settings);
     for (Slot slot = 0; slot < kSlots; ++slot) {
       stage.run_until(slot_start(slot) + timing.uplink.opens);
@@ -43,7 +43,7 @@ class LinkDealing : public testing::TestWithParam<int> {
       for (int site = 0; site < settings.sites; ++site) {
         // The surge is on neighbouring sites, so that spare bytes must cross the top of the tree.
         const std::uint16_t blocks = site < (settings.sites + 2) / 3 ? 8 : 0;
-        const protocol::Pair pair = map.pair(site);
+        const protocol::Pair pair = placement.pair(site);
         for (const NodeId server : {pair.owner, pair.standby, pair.owner}) {
           stage.play({NodeId::site(site)}, server, [&](protocol::Outbox& outbox) {
             outbox.add(protocol::PlanHeader{slot, pair, blocks});

@@ -40,7 +40,7 @@ struct FortyServers : Placement {
 };
 
 TEST_F(FortyServers, AnyTwoThatLiveServeASite) {
-  const std::vector<NodeId> ranking = protocol::PoolMap(stage.settings).ranking(0);
+  const std::vector<NodeId> ranking = protocol::Placement(stage.settings).ranking(0);
   leave_only({ranking[38].index(), ranking[39].index()});
   EXPECT_EQ(later_block(), End::kAcked);
 }
@@ -65,7 +65,7 @@ TEST_F(TwoRacks, RepairGoesToTheOtherRack) {
 }
 
 TEST_F(TwoRacks, AReturningOwnerReplacesOneOfItsOwnRack) {
-  const protocol::Pair first = protocol::PoolMap(stage.settings).pair(0);
+  const protocol::Pair first = protocol::Placement(stage.settings).pair(0);
   leave_only({2, 4 - first.standby.index()});
   stage.run_for(millis(30));
   stage.start(first.owner);

@@ -46,8 +46,8 @@ TEST_F(PlayedPool, TwoRunsCopiesOfOneNumberAreHeldReleasedAndFreedApart) {
   EXPECT_EQ(held(), 2);
   stage.run_for(millis(1));
   std::set<std::tuple<RunId, bool, std::uint32_t>> released;
-  for (const Release& release : stage.sent<Release>())
-    released.emplace(release.block.run, release.origin.is_resent, release.length);
+  for (const Relay& relay : stage.sent<Relay>())
+    released.emplace(relay.block.run, relay.origin.is_resent, relay.length);
   EXPECT_EQ(released, (decltype(released){{1, false, 40}, {2, true, 50}}));
   confirm({3, kUser, 0});
   confirm({2, kUser, 0});
@@ -127,7 +127,7 @@ TEST_F(SmallPool, ABlockKeepsTheOriginThatItsPlanGaveIt) {
   ASSERT_EQ(end_of(kSlot + 40), history::End::kAcked);
   stage.run_for(millis(1));
   std::map<RunId, Origin> origins;
-  for (const Release& release : stage.sent<Release>()) origins[release.block.run] = release.origin;
+  for (const Relay& relay : stage.sent<Relay>()) origins[relay.block.run] = relay.origin;
   EXPECT_EQ(origins, (std::map<RunId, Origin>{{first, {first, false}}, {stage.run(), {first, true}}}));
 }
 
@@ -155,12 +155,12 @@ TEST_F(SmallPool, AServerThatHasLeftStillReleasesItsBlocksAndFreesThem) {
   stage.start(kUpper);
   stage.log.clear();
   stage.run_for(millis(100));
-  const std::vector<Release> released = stage.sent<Release>(kOwner);
+  const std::vector<Relay> released = stage.sent<Relay>(kOwner);
   ASSERT_FALSE(released.empty());
   stage.say({kUpper}, kOwner, Confirm{released.front().block});
   stage.log.clear();
   stage.run_for(millis(100));
-  EXPECT_TRUE(stage.sent<Release>(kOwner).empty());
+  EXPECT_TRUE(stage.sent<Relay>(kOwner).empty());
 }
 
 /// What a radio unit kept under one configuration, and what the server has now.
@@ -216,7 +216,7 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
   ASSERT_EQ(stage.host(kOwner).holds.size(), 1);
   EXPECT_EQ(stage.host(kOwner).holds[0].digest,
             history::digest(fake::block_of(kUser, 0, checked_bytes(change.check_then, sent.bytes()))));
-  EXPECT_EQ(stage.sent<Release>().at(0).origin, (Origin{4, true}));
+  EXPECT_EQ(stage.sent<Relay>().at(0).origin, (Origin{4, true}));
 }
 
 INSTANTIATE_TEST_SUITE_P(

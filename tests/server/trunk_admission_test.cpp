@@ -24,17 +24,17 @@ class OneHost : public testing::Test {
   };
 
   void start() {
-    map_.emplace(settings);
+    placement_.emplace(settings);
     books_.emplace(settings, 1);
     jobs_.clear();
     host = make_shard(0);
     for (int site = 0; site < settings.sites; ++site) {
-      if (map_->pair(site).owner == kSelf) sites.push_back(site);
+      if (placement_->pair(site).owner == kSelf) sites.push_back(site);
     }
   }
 
   std::unique_ptr<AdmissionPolicy> make_shard(int shard) {
-    return make_admission_policy({settings, map_.value(), books_.value(), kSelf, shard});
+    return make_admission_policy({settings, placement_.value(), books_.value(), kSelf, shard});
   }
 
   /// Plays the next slot, in which the first `running` sites plan. Returns the answers in the same order.
@@ -101,7 +101,7 @@ class OneHost : public testing::Test {
     }
   }
 
-  std::optional<protocol::PoolMap> map_;
+  std::optional<protocol::Placement> placement_;
   std::optional<HostBooks> books_;
   std::deque<std::pair<Slot, Nanos>> jobs_;
   Slot slot_ = 0;

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "daemon/ends/own_site.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "support/shapes_site.h"
 #include "support/stage.h"
 
@@ -92,7 +92,7 @@ class EveryShape : public testing::Test {
 
  protected:
   fake::Stage stage{deployment_.settings};
-  protocol::Pair pair = protocol::PoolMap(stage.settings).pair(0);
+  protocol::Pair pair = protocol::Placement(stage.settings).pair(0);
 };
 
 TEST_F(EveryShape, IsDelivered) {

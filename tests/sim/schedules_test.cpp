@@ -194,7 +194,7 @@ Report bit_flips_in_a_server(const std::string& bug, const std::string& check = 
   simulator.set_tap([&](Packet& packet, Delivery& /*delivery*/) {
     if (simulator.now() > millis(20)) return;
     fronthaul::for_each_message(packet.messages, [&](std::uint8_t type, Bytes payload) {
-      if (type == protocol::Release::kType) packet.messages[&payload.back() - packet.messages.data()] ^= 1;
+      if (type == protocol::Relay::kType) packet.messages[&payload.back() - packet.messages.data()] ^= 1;
       return true;
     });
   });

@@ -91,7 +91,7 @@ class PlayedPool : public testing::Test {
 
   void release(protocol::CopyId id, const fake::Block& bytes, int server = 0, int other = 1) {
     stage.play({NodeId::server(server), servers[server].life}, kUpper, [&](auto& outbox) {
-      outbox.add_with(protocol::Release{id, origin, NodeId::server(other)}, bytes);
+      outbox.add_with(protocol::Relay{id, origin, NodeId::server(other)}, bytes);
     });
   }
   void release(Seq seq, int server = 0, int other = 1) { release_of(run, seq, server, other); }

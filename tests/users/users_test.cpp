@@ -29,7 +29,7 @@ events: [{}])",
 
 void set_removed(Simulator& simulator, NodeId node, bool removed) {
   using enum membership::State;
-  simulator.edit_map([&](membership::Roster& roster) { roster.set(node, removed ? kOut : kIn); });
+  simulator.edit_map([&](membership::PoolMap& pool_map) { pool_map.set(node, removed ? kOut : kIn); });
 }
 
 std::int64_t held(Simulator& simulator) {

@@ -110,7 +110,7 @@ class Matching {
   }
 
   const Iq* samples_;
-  PuschSamples::Place ahead_;
+  PuschSamples::Location ahead_;
   int antennas_;
   unsigned lane_;
   const MatchedFilter::Row* tile_;

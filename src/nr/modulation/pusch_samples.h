@@ -23,12 +23,12 @@ class PuschSamples {
   virtual void prefetch(int first, int prbs) const = 0;
 
   /// Where samples lie in memory, for a loop that asks for them as it goes. Nothing is read there.
-  struct Place {
+  struct Location {
     std::uintptr_t address = 0;
     std::size_t prb_bytes = 0;
     std::size_t antenna_bytes = 0;
   };
-  virtual Place place_of(int /*position*/) const { return {reinterpret_cast<std::uintptr_t>(this)}; }
+  virtual Location location_of(int /*position*/) const { return {reinterpret_cast<std::uintptr_t>(this)}; }
 };
 
 /// Reads samples a few at a time, just before they are used, so that they never leave the first-level cache.
@@ -45,7 +45,7 @@ class SampleWindow {
   SampleWindow(const PuschPdu& pdu, const PuschSamples& samples, Iq* memory)
       : samples_(samples),
         memory_(memory),
-        place_(samples.place_of(0)),
+        location_(samples.location_of(0)),
         prbs_(pdu.rb_size),
         slot_end_((pdu.start_symbol_index + pdu.nr_of_symbols) * prbs_),
         data_symbols_(pdu.data_symbols()) {}
@@ -62,12 +62,12 @@ class SampleWindow {
   }
 
   /// Of the samples to ask for while those from `subcarrier` on are in use.
-  PuschSamples::Place ahead_of(int symbol, unsigned subcarrier) const {
+  PuschSamples::Location ahead_of(int symbol, unsigned subcarrier) const {
     const SymbolMask later = data_symbols_ >> symbol & ~1U;
     const int to_next = later == 0 ? 0 : std::countr_zero(later) * prbs_;
     const int lead = prbs_ > kLeadPrbs ? kLeadPrbs : to_next;
     const std::size_t position = symbol * prbs_ + lead + subcarrier / kSubcarriersPerPrb;
-    return {place_.address + position * place_.prb_bytes, place_.prb_bytes, place_.antenna_bytes};
+    return {location_.address + position * location_.prb_bytes, location_.prb_bytes, location_.antenna_bytes};
   }
 
  private:
@@ -77,7 +77,7 @@ class SampleWindow {
 
   const PuschSamples& samples_;
   Iq* memory_;
-  PuschSamples::Place place_;
+  PuschSamples::Location location_;
   int prbs_;
   int slot_end_;
   SymbolMask data_symbols_;

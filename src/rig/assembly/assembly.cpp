@@ -137,11 +137,11 @@ std::unique_ptr<node::Node> make_sharing_upper(const Scenario& scenario, int ind
 }
 
 SiteProgress site_progress(Bytes surviving) {
-  const Harq::Progress& progress = Cell::progress(surviving);
+  const Harq::Totals& totals = Cell::totals(surviving);
   // Read first, so that it is never the greater.
-  const std::uint64_t acked = progress.acked;
-  const std::uint64_t created = progress.created;
-  return {created + progress.leaving + progress.waiting, acked};
+  const std::uint64_t acked = totals.acked;
+  const std::uint64_t created = totals.created;
+  return {created + totals.leaving + totals.waiting, acked};
 }
 
 void give_up_open_blocks(const Scenario& scenario, MutableBytes surviving) {

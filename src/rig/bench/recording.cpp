@@ -9,7 +9,7 @@
 #include "history/digest.h"
 #include "node/seal.h"
 #include "protocol/bit_sequence.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "rig/sim/simulator.h"
 
 namespace ranpool::rig::bench {
@@ -66,8 +66,8 @@ void add_answers(const Timing& timing, const node::Envelope& envelope, Bytes mes
           add_outcome(copy.attempt, copy.block, true);
           return add_bytes(copy.block, bytes);
         });
-      case Release::kType:
-        return for_each_entry<Release>(payload, [&](const Release& one, Bytes bytes) {
+      case Relay::kType:
+        return for_each_entry<Relay>(payload, [&](const Relay& one, Bytes bytes) {
           return bytes.empty() || add_bytes(one.block, bytes);
         });
       case Verdict::kType:
@@ -120,10 +120,10 @@ Recording::Recording(const Scenario& scenario)
 }
 
 double Recording::carriers() const {
-  const PoolMap map(settings_);
+  const Placement placement(settings_);
   double sites = 0;
   for (int site = 0; site < settings_.sites; ++site)
-    sites += map.pair(site).owner == kServer ? map.weight(site) : 0;
+    sites += placement.pair(site).owner == kServer ? placement.weight(site) : 0;
   return sites * settings_.carriers_per_site;
 }
 

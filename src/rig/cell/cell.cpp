@@ -41,8 +41,8 @@ void Cell::after_reboot(const Scenario& scenario, MutableBytes surviving) {
   State(scenario, SurvivingLayout(surviving)).origin.front() = Origin::kRebooted;
 }
 
-const Harq::Progress& Cell::progress(Bytes surviving) {
-  return *reinterpret_cast<const Harq::Progress*>(surviving.data());  // the layout's first piece
+const Harq::Totals& Cell::totals(Bytes surviving) {
+  return *reinterpret_cast<const Harq::Totals*>(surviving.data());  // the layout's first piece
 }
 
 void Cell::give_up_open_blocks(const Scenario& scenario, MutableBytes surviving) {

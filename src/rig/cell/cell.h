@@ -17,7 +17,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   /// Of the memory as 0.1.0 laid it out, and its contents in today's layout.
   static std::size_t first_release_bytes(const Scenario& scenario);
   static void upgrade_first_release(const Scenario& scenario, MutableBytes then, MutableBytes now);
-  static const Harq::Progress& progress(Bytes surviving);
+  static const Harq::Totals& totals(Bytes surviving);
   /// As rig::give_up_open_blocks.
   static void give_up_open_blocks(const Scenario& scenario, MutableBytes surviving);
 
@@ -44,14 +44,14 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   void dismiss_users() override;
   void set_barred(bool barred) override { barred_ = barred; }
   bool has_open_blocks() const override {
-    return state_.harq.progress.front().created != state_.harq.progress.front().acked;
+    return state_.harq.totals.front().created != state_.harq.totals.front().acked;
   }
 
   /// The user starts no more blocks in this life.
   void close(UserId user) { harq_.close(user); }
 
   void set_waiting(bool waiting) const {
-    state_.harq.progress.front().waiting.store(waiting ? 1 : 0, std::memory_order_relaxed);
+    state_.harq.totals.front().waiting.store(waiting ? 1 : 0, std::memory_order_relaxed);
   }
 
   Transmission transmission(const phy::Pusch& pusch) override;

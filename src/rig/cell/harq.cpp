@@ -37,7 +37,7 @@ std::uint64_t acked_in(const Harq::Window& window) {
 }  // namespace
 
 Harq::State::State(const Scenario& scenario, SurvivingLayout& layout, std::uint32_t its_room)
-    : progress(layout.take<Progress>()),
+    : totals(layout.take<Totals>()),
       blocks_used(layout.take<std::uint32_t>()),
       room(layout.take<std::uint32_t>()),
       windows(layout.take<Window>(scenario.settings.users_per_site())),
@@ -45,7 +45,7 @@ Harq::State::State(const Scenario& scenario, SurvivingLayout& layout, std::uint3
           its_room != 0 ? its_room : scenario.settings.carriers_per_site * blocks_per_carrier(scenario))) {}
 
 std::uint32_t Harq::State::room_in(Bytes surviving) {
-  constexpr std::size_t kAt = sizeof(Progress) + sizeof(std::uint32_t);
+  constexpr std::size_t kAt = sizeof(Totals) + sizeof(std::uint32_t);
   std::uint32_t room = 0;
   if (surviving.size() >= kAt + sizeof room) std::memcpy(&room, &surviving[kAt], sizeof room);
   return room;
@@ -101,9 +101,9 @@ Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log,
     departures_.push_back(first_user_ + index);
     processes_[index].closed = true;
   }
-  state.progress.front().leaving = leaving;
-  state.progress.front().created = created;
-  state.progress.front().acked = acked;
+  state.totals.front().leaving = leaving;
+  state.totals.front().created = created;
+  state.totals.front().acked = acked;
 }
 
 void Harq::find_given_up(UserId user) {
@@ -141,7 +141,7 @@ Seq Harq::on_safe(UserId user, Seq safe) {
   }
   pass_acked(user);
   log_.commit();
-  increment(state_.progress.front().created, -static_cast<std::int64_t>(passed));
+  increment(state_.totals.front().created, -static_cast<std::int64_t>(passed));
   return passed;
 }
 
@@ -179,7 +179,7 @@ const Harq::Block& Harq::start(const NewBlock& block, Slot slot, bool held_back)
   if (free_.empty()) free_.push_back(state_.blocks_used.front()++);
   const std::uint32_t index = free_.back();
   free_.pop_back();
-  increment(state_.progress.front().created);
+  increment(state_.totals.front().created);
 
   Window& window = log_.edit(state_.windows[block.user - first_user_]);
   const bool is_crc_only = protocol::block_check_of(settings_, block.user) == protocol::BlockCheck::kCrc;
@@ -288,7 +288,7 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
   ru::count_outcome(counters_, attempt.slot, outcome);
   if (attempt.held_back) ru::count_held_back(counters_, outcome);
   if (outcome.end == End::kAcked) {
-    increment(state_.progress.front().acked);
+    increment(state_.totals.front().acked);
     unlink(block);
   } else if (gives_up) {
     set_given_up(block.user, processes_[block.user - first_user_].given_up |
@@ -308,10 +308,10 @@ void Harq::expire_orphans(Nanos now) {
 
 bool Harq::try_to_leave(UserId user, Window::Stage how, Nanos now) {
   Window& window = state_.windows[user - first_user_];
-  Progress& progress = state_.progress.front();
+  Totals& totals = state_.totals.front();
   if (window.stage == Window::Stage::kLeft && how == Window::Stage::kDismissed) {
     window.stage = how;
-    increment(progress.leaving, -1);
+    increment(totals.leaving, -1);
   }
   if (window.stage != Window::Stage::kAttached) return true;
   if (window.acked != 0 || processes_[user - first_user_].given_up != 0) return false;
@@ -319,7 +319,7 @@ bool Harq::try_to_leave(UserId user, Window::Stage how, Nanos now) {
     if (state_.blocks[index].stage == Stage::kOnAir) return false;
   }
   const bool left = how == Window::Stage::kLeft;
-  if (left) increment(progress.leaving);
+  if (left) increment(totals.leaving);
   log_.edit(window).stage = how;
   window.next = window.mark;
   using Step = history::Ending::Step;
@@ -340,13 +340,13 @@ bool Harq::vacate(UserId user, Seq first) {
   drop_blocks(user);
   processes_[user - first_user_].closed = false;
   std::erase(departures_, user);
-  if (was == Window::Stage::kLeft) increment(state_.progress.front().leaving, -1);
+  if (was == Window::Stage::kLeft) increment(state_.totals.front().leaving, -1);
   return true;
 }
 
 void Harq::drop_blocks(UserId user) {
   const UserId place = user - first_user_;
-  increment(state_.progress.front().created, -std::popcount(processes_[place].given_up));
+  increment(state_.totals.front().created, -std::popcount(processes_[place].given_up));
   set_given_up(user, 0);
   while (processes_[place].first != kNone) {
     Block& block = state_.blocks[processes_[place].first];
@@ -354,7 +354,7 @@ void Harq::drop_blocks(UserId user) {
                &block);
     block.stage = Stage::kFree;
     unlink(block);
-    increment(state_.progress.front().created, -1);
+    increment(state_.totals.front().created, -1);
   }
 }
 

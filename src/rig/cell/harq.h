@@ -22,7 +22,7 @@ using daemon::UndoLog;
 class Harq {
  public:
   /// For other processes to read. While a life is changing them, they err towards "not drained".
-  struct Progress {
+  struct Totals {
     std::atomic<std::uint64_t> created;  ///< less those that their users gave up
     std::atomic<std::uint64_t> acked;
     std::atomic<std::uint64_t> leaving;  ///< users whose ends the site waits for
@@ -64,7 +64,7 @@ class Harq {
     /// As a life has left it in this memory, which then keeps it under other carriers too.
     static std::uint32_t room_in(Bytes surviving);
 
-    std::span<Progress> progress;
+    std::span<Totals> totals;
     std::span<std::uint32_t> blocks_used;  ///< no block from here on has ever been used
     std::span<std::uint32_t> room;         ///< padding before 0.7.0
     std::span<Window> windows;

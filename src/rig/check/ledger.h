@@ -78,7 +78,7 @@ class Ledger {
     }
   };
 
-  struct Place {
+  struct UsersOfPlace {
     std::map<Generation, User> users;
     Generation generation = 0;  ///< before 0.7.0: the latest that the application had heard of
   };
@@ -87,7 +87,7 @@ class Ledger {
       : carrier_(carrier), findings_(findings), places_(run.settings.users_per_carrier) {}
 
   CarrierId carrier() const { return carrier_; }
-  Place& place(UserId id) { return places_[id % places_.size()]; }
+  UsersOfPlace& place(UserId id) { return places_[id % places_.size()]; }
   User& user(BlockId id) { return place(id.user).users[generation_of(id.seq)]; }
   /// Calls `visit` with the id of each user's first block, and the user.
   void for_each_user(const auto& visit) {
@@ -103,7 +103,7 @@ class Ledger {
  private:
   CarrierId carrier_;
   Findings& findings_;
-  std::vector<Place> places_;
+  std::vector<UsersOfPlace> places_;
 };
 
 }  // namespace ranpool::rig

@@ -7,12 +7,12 @@ namespace ranpool::rig {
 namespace {
 
 /// The generation that the place's cursor was in.
-Generation open_generation(Ledger::Place& place) {
+Generation open_generation(Ledger::UsersOfPlace& place) {
   const Ledger::User& last = place.users[place.generation];
   return place.generation + (last.is_over() || last.is_aside ? 1 : 0);
 }
 
-void pass_users_before(Ledger::Place& place, Generation generation) {
+void pass_users_before(Ledger::UsersOfPlace& place, Generation generation) {
   for (auto at = place.users.lower_bound(place.generation); at != place.users.lower_bound(generation); ++at)
     at->second.is_passed = !at->second.is_aside;
   place.generation = generation;
@@ -21,7 +21,7 @@ void pass_users_before(Ledger::Place& place, Generation generation) {
 }  // namespace
 
 bool DeliveryCheck::move_place(BlockId id) {
-  Ledger::Place& place = ledger_.place(id.user);
+  Ledger::UsersOfPlace& place = ledger_.place(id.user);
   const Generation generation = generation_of(id.seq);
   User& own = place.users[generation];
   if (generation < place.generation && !own.is_aside) own.is_passed = true;
@@ -38,7 +38,7 @@ bool DeliveryCheck::move_place(BlockId id) {
 void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
   if (!uppers_.contains(node)) reject_event(node);
   const BlockId id{rewind.user, rewind.seq};
-  Ledger::Place& place = ledger_.place(id.user);
+  Ledger::UsersOfPlace& place = ledger_.place(id.user);
   const Generation own = generation_of(id.seq);
   const Nanos until = run_.unrecorded_until(node, rewind.t);
   if (id.seq > first_seq(place.generation) + place.users[place.generation].cursor) {

@@ -4,7 +4,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <charconv>
 
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 namespace ranpool::rig::form {
 namespace {
@@ -73,8 +73,9 @@ void Sites::read(const Value& value, std::vector<int>& field) const {
       if (range.starts_with("server")) {
         NodeId owner;
         Nodes{settings}.read(item.with_text(std::string(range)), owner);
-        const protocol::PoolMap map(settings);
-        for (int site = 0; site < count; ++site) chosen[site] = chosen[site] || map.pair(site).owner == owner;
+        const protocol::Placement placement(settings);
+        for (int site = 0; site < count; ++site)
+          chosen[site] = chosen[site] || placement.pair(site).owner == owner;
         continue;
       }
       int first = 0;

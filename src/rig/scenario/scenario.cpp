@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "config/feasible.h"
 #include "config/reading.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "protocol/timing.h"
 #include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/document.h"
@@ -182,7 +182,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
   settings.site_weights = site_weights(scenario);
-  settings.site_shards = protocol::PoolMap(settings).shards();
+  settings.site_shards = protocol::Placement(settings).shards();
   read_events(document, scenario);
   if (use == Use::kToPlay && has_downlink(scenario)) config::check_downlink_lead(settings, document.values());
   return scenario;

@@ -155,7 +155,7 @@ struct DiskFaults {
 };
 
 /// Whether sites are dealt to servers by their expected load, or by count.
-enum class Placement : std::uint8_t { kByLoad, kEven };
+enum class PlacementRule : std::uint8_t { kByLoad, kEven };
 
 /// A network, its traffic and what happens to it.
 struct Scenario : config::Deployment {
@@ -164,7 +164,7 @@ struct Scenario : config::Deployment {
   std::uint64_t seed = 1;
   std::optional<double> time_scale = 1.0;  ///< empty means auto
 
-  Placement placement = Placement::kByLoad;
+  PlacementRule placement = PlacementRule::kByLoad;
   bool time_samples = false;
   Propagation propagation;
   int harq_processes = 16;

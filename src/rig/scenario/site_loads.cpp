@@ -79,7 +79,7 @@ std::vector<double> site_loads(const Scenario& scenario, Direction direction) {
 }
 
 std::vector<double> site_weights(const Scenario& scenario) {
-  if (scenario.placement == Placement::kEven) return {};
+  if (scenario.placement == PlacementRule::kEven) return {};
   std::vector<double> weights = site_loads(scenario, Direction::kUplink);
   const std::vector<double> downlink = site_loads(scenario, Direction::kDownlink);
   for (std::size_t site = 0; site < weights.size(); ++site) {

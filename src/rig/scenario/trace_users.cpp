@@ -11,7 +11,7 @@ std::optional<int> TraceUsers::place_of(const TraceRow& row, std::uint32_t user)
   if (const auto known = moved.find(user); known != moved.end()) {
     place = known->second;
   } else if (place >= users_ || (places[place].user >= 0 && places[place].user != user)) {
-    place = std::ranges::min_element(places, {}, &Place::last_slot) - places.begin();
+    place = std::ranges::min_element(places, {}, &Occupant::last_slot) - places.begin();
     if (places[place].last_slot == row.slot) return std::nullopt;
     moved.erase(places[place].user);
     moved[user] = place;

@@ -21,12 +21,12 @@ class TraceUsers {
   std::optional<int> place_of(const TraceRow& row, std::uint32_t user);
 
  private:
-  struct Place {
+  struct Occupant {
     std::int64_t user = -1;
     std::int64_t last_slot = -1;
   };
   struct Carrier {
-    std::vector<Place> places;
+    std::vector<Occupant> places;
     std::unordered_map<std::int64_t, std::size_t> moved;  ///< users that are not at their own number
   };
 

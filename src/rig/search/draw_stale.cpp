@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "rig/search/draw.h"
 
 namespace ranpool::rig::search {
@@ -232,7 +232,7 @@ class StaleDraw {
     }
     replay(between(up - down + millis(5), replayed - down + millis(15)), up - moment(), replayed);
     restart(site_, 0.95, blow, site_up);
-    const protocol::Pair pair = protocol::PoolMap(settings_).pair(site_.index());
+    const protocol::Pair pair = protocol::Placement(settings_).pair(site_.index());
     const bool owner_first = dice_.chance(0.5);
     for (const NodeId holder : {pair.owner, pair.standby}) {
       if ((holder == pair.owner) == owner_first ? dice_.chance(0.85) : dice_.chance(0.1)) {

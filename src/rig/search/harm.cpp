@@ -11,12 +11,12 @@ namespace ranpool::rig::search {
 namespace {
 
 using Action = Event::Action;
-using membership::Roster;
+using membership::PoolMap;
 
 /// For news of the map to spread, for repair, and for the upper node to learn and save that both are done.
 constexpr Nanos kPeace = millis(40);
 
-bool is_out(const Roster& roster, NodeId node) { return roster.state(node) == membership::State::kOut; }
+bool is_out(const PoolMap& pool_map, NodeId node) { return pool_map.state(node) == membership::State::kOut; }
 
 bool empties_a_server(const Fault& fault) {
   return fault.node.kind() == NodeKind::kServer &&
@@ -39,8 +39,8 @@ std::vector<Event> as_they_happened(const Played& played) {
 }
 
 Nanos first_site_removal(const Played& played) {
-  for (const auto& [written, roster] : played.maps) {
-    for (const auto& [node, term] : roster.members().terms) {
+  for (const auto& [written, pool_map] : played.maps) {
+    for (const auto& [node, term] : pool_map.members().terms) {
       if (node.kind() == NodeKind::kSite && term.is_out && term.since > 0) return written;
     }
   }
@@ -53,7 +53,7 @@ std::optional<Nanos> last_peace(const Played& played, Nanos limit) {
   std::vector<std::pair<Nanos, Nanos>> troubles = {{limit, limit}};
   for (const Event& event : played.scenario.events)
     troubles.emplace_back(event.start, event.end == kNever ? event.start : over_at(event));
-  for (const auto& [written, roster] : played.maps) troubles.emplace_back(written, written);
+  for (const auto& [written, pool_map] : played.maps) troubles.emplace_back(written, written);
   std::ranges::sort(troubles);
   std::optional<Nanos> last;
   Nanos quiet_from = -sim::Simulator::kWarmUp;
@@ -73,9 +73,9 @@ Nanos adding_is_harmless_from(const Played& played) {
     if (ends_a_life(event.action) && event.node && event.node.kind() == NodeKind::kUpper)
       from = std::max(from, event.end);
   }
-  for (const auto& [written, roster] : played.maps) {
-    for (const auto& [node, term] : roster.members().terms) {
-      if (!is_server(node) && term.is_out && term.since == roster.version()) from = std::max(from, written);
+  for (const auto& [written, pool_map] : played.maps) {
+    for (const auto& [node, term] : pool_map.members().terms) {
+      if (!is_server(node) && term.is_out && term.since == pool_map.version()) from = std::max(from, written);
     }
   }
   return from;
@@ -122,7 +122,7 @@ bool is_sure_of_its_copies(const Played& played) {
   }
   const std::optional<Nanos> peace = last_peace(played, first_death);
   if (!peace) return false;
-  const Roster& then =
+  const PoolMap& then =
       std::prev(std::ranges::lower_bound(played.maps, *peace, {}, &sim::MapHistory::value_type::first))
           ->second;
   protocol::Spread harmed(played.scenario.settings);
@@ -133,9 +133,9 @@ bool is_sure_of_its_copies(const Played& played) {
   // Nobody can tell the first boot of a server that was added unheard from a later one, so it is as a
   // restart.
   const Nanos harmless_from = adding_is_harmless_from(played);
-  for (const auto& [written, roster] : played.maps) {
+  for (const auto& [written, pool_map] : played.maps) {
     if (written < *peace || written > harmless_from || !may_go_unheard(played, written)) continue;
-    for (const auto& [node, term] : roster.members().terms) {
+    for (const auto& [node, term] : pool_map.members().terms) {
       if (is_server(node) && !term.is_out && is_out(then, node)) harmed.add(node);
     }
   }
@@ -145,8 +145,8 @@ bool is_sure_of_its_copies(const Played& played) {
 std::vector<ReturnedSpool> returned_spools(const Played& played) {
   std::vector<ReturnedSpool> spools;
   for (std::size_t index = 1; index < played.maps.size(); ++index) {
-    const auto& [written, roster] = played.maps[index];
-    for (const auto& [node, term] : roster.members().terms) {
+    const auto& [written, pool_map] = played.maps[index];
+    for (const auto& [node, term] : pool_map.members().terms) {
       if (!is_server(node) || !term.is_out ||
           played.maps[index - 1].second.state(node) >= membership::State::kDrained)
         continue;

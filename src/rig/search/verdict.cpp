@@ -71,9 +71,9 @@ std::string play_probe(sim::Simulator& simulator) {
   behind = std::clamp<Nanos>(behind, 0, protocol::ClockCheck::kPatience);
   const auto before = counts(probe->start + behind);
   const auto after = counts(probe->end + behind);
-  const membership::Roster roster = simulator.map_history().back().second;
+  const membership::PoolMap pool_map = simulator.map_history().back().second;
   for (std::size_t i = 0; i < before.size(); ++i) {
-    if (roster.state(NodeId::site(probe->sites[i])) != membership::State::kIn) continue;
+    if (pool_map.state(NodeId::site(probe->sites[i])) != membership::State::kIn) continue;
     if (after[i].first == before[i].first) return "left a site without uplink";
     if (after[i].second == before[i].second) return "left a site without downlink";
   }

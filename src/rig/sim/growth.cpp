@@ -1,11 +1,11 @@
 #include "rig/sim/growth.h"
 
-#include "membership/roster.h"
+#include "membership/pool_map.h"
 
 namespace ranpool::rig::sim {
 namespace {
 
-using membership::Roster;
+using membership::PoolMap;
 using protocol::Settings;
 
 Settings before(const Event& apply, Settings settings) {
@@ -46,7 +46,7 @@ Growth::Growth(const Scenario& scenario) : final_(scenario.settings) {
 
 std::uint32_t Growth::first_with(NodeId node) const {
   std::uint32_t version = 0;
-  while (version + 1 < editions_.size() && node.index() >= Roster(settings(version)).count(node.kind()))
+  while (version + 1 < editions_.size() && node.index() >= PoolMap(settings(version)).count(node.kind()))
     ++version;
   return version;
 }
@@ -59,7 +59,7 @@ std::vector<NodeId> Growth::known_in(std::uint32_t version, std::vector<NodeId> 
 std::vector<NodeId> Growth::new_nodes() const {
   std::vector<NodeId> nodes;
   for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite, NodeKind::kUpper}) {
-    for (int index = Roster(settings(0)).count(kind); index < Roster(final_).count(kind); ++index)
+    for (int index = PoolMap(settings(0)).count(kind); index < PoolMap(final_).count(kind); ++index)
       nodes.emplace_back(kind, index);
   }
   return nodes;

@@ -9,7 +9,7 @@
 namespace ranpool::rig::sim {
 namespace {
 
-using membership::Roster;
+using membership::PoolMap;
 using membership::State;
 using Change = Event::Change;
 
@@ -40,24 +40,24 @@ void MapPlayer::start() {
   hosts_.at(hosts_.now() + kPeriod, [this] { look_around(); });
 }
 
-void MapPlayer::change(Roster& roster, const Event& event) const {
-  if (event.is_an_apply()) return roster.name_configuration();
+void MapPlayer::change(PoolMap& pool_map, const Event& event) const {
+  if (event.is_an_apply()) return pool_map.name_configuration();
   // As the command does, it refuses a node that has not been applied yet.
-  for (const NodeId node : event.named_nodes()) roster.node_named(node.name());
-  roster.leave_out(log_.growth.known_in(applied_, log_.spares));
+  for (const NodeId node : event.named_nodes()) pool_map.node_named(node.name());
+  pool_map.leave_out(log_.growth.known_in(applied_, log_.spares));
   for (const NodeId node : event.nodes) {
     const auto spare = std::ranges::find(log_.spares, node);
     if (event.change != Change::kAdd || spare == log_.spares.end()) continue;
     // Nothing is sent there, but having an address is what makes it a spare no more.
-    roster.join(node, *live::Address::parse(fmt::format("127.0.0.1:{}", 1 + (spare - log_.spares.begin()))),
-                {});
+    pool_map.join(node, *live::Address::parse(fmt::format("127.0.0.1:{}", 1 + (spare - log_.spares.begin()))),
+                  {});
   }
   if (event.change == Change::kMove) {
-    for (const NodeId site : event.nodes) roster.move(site, event.node);
+    for (const NodeId site : event.nodes) pool_map.move(site, event.node);
     return;
   }
   using enum membership::Change;
-  apply(roster,
+  apply(pool_map,
         event.change == Change::kAdd     ? kAdd
         : event.change == Change::kDrain ? kDrain
         : event.force                    ? kRemoveUndrained
@@ -68,13 +68,13 @@ void MapPlayer::change(Roster& roster, const Event& event) const {
 void MapPlayer::play(const Event& event) {
   if (event.change == Change::kSpare) return;
   if (event.is_an_apply()) ++applied_;
-  const Roster before = roster_of(store_, store_.read({}), settings());
+  const PoolMap before = pool_map_of(store_, store_.read({}), settings());
   const auto is_draining = [&](NodeId node) { return before.state(node) == State::kDraining; };
   // As after `drain --wait`.
   if (event.change == Change::kRemove && !event.force && std::ranges::any_of(event.nodes, is_draining))
     return hosts_.at(hosts_.now() + kWhileDraining, [this, &event] { play(event); });
   try {
-    update(store_, settings(), [&](Roster& roster) { change(roster, event); });
+    update(store_, settings(), [&](PoolMap& pool_map) { change(pool_map, event); });
   } catch (const InputError&) {
     ++refused_;
     return;
@@ -87,7 +87,7 @@ void MapPlayer::play(const Event& event) {
   spread_news();
 }
 
-void MapPlayer::edit(const std::function<void(Roster&)>& change) {
+void MapPlayer::edit(const std::function<void(PoolMap&)>& change) {
   update(store_, settings(), change);
   for (const auto& [id, client] : clients_) look(id);
 }
@@ -98,10 +98,10 @@ void MapPlayer::edit_turns(const std::function<void(membership::TurnBook&)>& cha
 }
 
 MapHistory MapPlayer::history() const {
-  MapHistory history = {{kLongAgo, Roster(scenario_.settings)}};
+  MapHistory history = {{kLongAgo, PoolMap(scenario_.settings)}};
   for (const auto& [written, text] : log_.entries)
-    history.emplace_back(written, Roster(scenario_.settings, text));
-  for (auto& [written, roster] : history) roster.leave_out(log_.spares);
+    history.emplace_back(written, PoolMap(scenario_.settings, text));
+  for (auto& [written, pool_map] : history) pool_map.leave_out(log_.spares);
   return history;
 }
 

@@ -6,7 +6,7 @@
 
 namespace ranpool::rig::sim {
 
-using MapHistory = std::vector<std::pair<Nanos, membership::Roster>>;
+using MapHistory = std::vector<std::pair<Nanos, membership::PoolMap>>;
 
 /// Plays the operator of the pool map, whose word is true, and has the nodes' followers look at the store.
 class MapPlayer {
@@ -34,7 +34,7 @@ class MapPlayer {
   void start();
   void play(const Event& event);
   /// Writes what the operator would not, and every node that can sees it at once.
-  void edit(const std::function<void(membership::Roster&)>& change);
+  void edit(const std::function<void(membership::PoolMap&)>& change);
   /// As `ranpool pool adopt` and `accept` do.
   void edit_turns(const std::function<void(membership::TurnBook&)>& change);
 
@@ -48,7 +48,7 @@ class MapPlayer {
 
  private:
   const protocol::Settings& settings() const { return log_.growth.settings(applied_); }
-  void change(membership::Roster& roster, const Event& event) const;
+  void change(membership::PoolMap& pool_map, const Event& event) const;
   void look(NodeId id);
   void look_around();
   void spread_news();

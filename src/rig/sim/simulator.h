@@ -54,7 +54,7 @@ class Simulator final : private Actor {
   /// The node's own, for a test that gives the orders itself.
   node::Duty& duty(NodeId node) { return map_.client(node).duty(node); }
   /// For a test whose operator may be wrong: no node is stopped or started. All that can see it at once.
-  void edit_map(const std::function<void(membership::Roster&)>& change) { map_.edit(change); }
+  void edit_map(const std::function<void(membership::PoolMap&)>& change) { map_.edit(change); }
   void edit_turns(const std::function<void(membership::TurnBook&)>& change) { map_.edit_turns(change); }
   MapHistory map_history() const { return map_.history(); }
   /// Of the node's latest life.

@@ -1,7 +1,7 @@
 #include <deque>
 
 #include "protocol/block_limit.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "rig/scenario/carrier_mix.h"
 #include "rig/sizing/dry_run.h"
 #include "server/admission/admission_policy.h"
@@ -22,7 +22,8 @@ class Links {
     for (const auto& [owner, standby] : pairs) {
       for (const NodeId id : {owner, standby}) {
         if (hosts_.contains(id)) continue;
-        hosts_[id] = server::make_admission_policy({settings_, map_, books_.emplace_back(settings_, 1), id});
+        hosts_[id] =
+            server::make_admission_policy({settings_, placement_, books_.emplace_back(settings_, 1), id});
       }
     }
   }
@@ -143,7 +144,7 @@ class Links {
 
   protocol::Settings settings_;
   protocol::Timing timing_{settings_};
-  protocol::PoolMap map_{settings_};
+  protocol::Placement placement_{settings_};
   std::span<const protocol::Pair> pairs_;
   std::deque<server::HostBooks> books_;
   std::map<NodeId, std::unique_ptr<server::AdmissionPolicy>> hosts_;  ///< those that are left
@@ -174,9 +175,10 @@ Shortfall& Shortfall::operator+=(const Shortfall& other) {
 
 std::vector<protocol::Pair> pairs_after_the_loss(const Scenario& scenario) {
   const protocol::Settings& settings = scenario.settings;
-  const protocol::PoolMap map(settings);
+  const protocol::Placement placement(settings);
   std::vector<double> weights(settings.servers);
-  for (int site = 0; site < settings.sites; ++site) weights[map.pair(site).owner.index()] += map.weight(site);
+  for (int site = 0; site < settings.sites; ++site)
+    weights[placement.pair(site).owner.index()] += placement.weight(site);
   std::vector<bool> is_lost(settings.servers);
   for (const Event& event : scenario.events) {
     if (event.end == kNever)
@@ -185,7 +187,7 @@ std::vector<protocol::Pair> pairs_after_the_loss(const Scenario& scenario) {
   }
   std::vector<protocol::Pair> pairs;
   for (int site = 0; site < settings.sites; ++site) {
-    std::vector<NodeId> left = map.ranking(site);
+    std::vector<NodeId> left = placement.ranking(site);
     std::erase_if(left, [&](NodeId server) -> bool { return is_lost[server.index()]; });
     const auto standby = std::ranges::find_if(left, [&](NodeId one) { return settings.apart(left[0], one); });
     pairs.push_back({left.at(0), standby == left.end() ? left.back() : *standby});

@@ -12,7 +12,7 @@ namespace {
 using cores::real;
 
 /// What admission does not book: the kernel's work for each packet of a downlink slot, or of an uplink
-/// block's copy and its release.
+/// block's copy and its relay.
 Nanos on_sending(const Scenario& scenario, Direction direction, const Pdu& pdu) {
   const sim::TransportCost& cost = scenario.transport == Transport::kDpdk ? sim::kDpdkCost : sim::kUdpCost;
   return cost.packet * (direction == Direction::kUplink ? 2 * pdu.payload_bytes : pdu.link_bytes) /
@@ -69,7 +69,7 @@ class Pool {
       Server& host = servers_[id.index()];
       const int index = settings_.shard_of_site(site);
       Shard& shard =
-          host.shards.try_emplace(index, server::AdmissionSetup{settings_, map_, host.books, id, index})
+          host.shards.try_emplace(index, server::AdmissionSetup{settings_, placement_, host.books, id, index})
               .first->second;
       ++shard.sites;
       return &shard;
@@ -205,7 +205,7 @@ class Pool {
   const Scenario& scenario_;
   const protocol::Settings& settings_;
   protocol::Timing timing_{settings_};
-  protocol::PoolMap map_{settings_};
+  protocol::Placement placement_{settings_};
   std::span<const protocol::Pair> pairs_;
   double per_job_;
   double per_packet_;

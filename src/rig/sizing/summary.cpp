@@ -42,7 +42,7 @@ Json site_limit(const Scenario& scenario, const Answer& answer) {
   }
   Json json = limit("one site's link", *answer.site_link, "nothing");
   Scenario by_load = scenario;
-  by_load.placement = Placement::kByLoad;
+  by_load.placement = PlacementRule::kByLoad;
   const std::vector<double> weights = site_weights(by_load);
   json["busiest_site"] = std::ranges::max_element(weights) - weights.begin();
   return json;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cores/meter.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "server/admission/books.h"
 #include "server/admission/request.h"
 
@@ -78,7 +78,7 @@ class AdmissionPolicy {
 /// Whose admission it is. All of these outlive it.
 struct AdmissionSetup {
   const protocol::Settings& settings;
-  const protocol::PoolMap& map;
+  const protocol::Placement& placement;
   HostBooks& books;
   NodeId self;
   int shard = 0;

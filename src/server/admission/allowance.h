@@ -8,7 +8,7 @@
 
 namespace ranpool::server {
 
-/// Paces work that can wait: repair, and the release of a backlog. It gets a small
+/// Paces work that can wait: repair, and the relay of a backlog. It gets a small
 /// part of each slot, and less while the cores are wanted, so that it ends without making any slot late.
 class Allowance {
  public:

@@ -4,13 +4,14 @@ namespace ranpool::server {
 
 ShardAdmission::ShardAdmission(protocol::Context& context, Peers& peers, HostBooks& books)
     : context_(context),
-      policy_(make_admission_policy({context.settings, peers.map(), books, context.self, context.shard})),
+      policy_(
+          make_admission_policy({context.settings, peers.placement(), books, context.self, context.shard})),
       dealers_{dealer(peers, Direction::kUplink), dealer(peers, Direction::kDownlink)} {
   answers_.reserve(protocol::Settings::kMaxBlocksPerPlan);
 }
 
 void ShardAdmission::grow(const Peers& peers, HostBooks& books) {
-  policy_->grow({context_.settings, peers.map(), books, context_.self, context_.shard});
+  policy_->grow({context_.settings, peers.placement(), books, context_.self, context_.shard});
   for (Dealer& dealer : dealers_) dealer.grow();
 }
 

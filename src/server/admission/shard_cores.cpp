@@ -65,7 +65,7 @@ void ShardCores::grow(const AdmissionSetup& setup) {
   }
   std::set<std::pair<int, int>> counted;
   for (int site = 0; site < settings.sites; ++site) {
-    const auto [owner, standby] = setup.map.pair(site);
+    const auto [owner, standby] = setup.placement.pair(site);
     if (settings.shard_of_site(site) == setup.shard) {
       ++sites_;
       for (const NodeId server : {owner, standby}) sites_on_[server.index()].push_back(site);

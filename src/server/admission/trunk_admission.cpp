@@ -29,7 +29,7 @@ bool is_sparse(const protocol::Settings& settings) { return settings.sites < set
 
 std::vector<double> weights_of(const AdmissionSetup& setup) {
   std::vector<double> weights(setup.settings.sites);
-  for (int site = 0; site < setup.settings.sites; ++site) weights[site] = setup.map.weight(site);
+  for (int site = 0; site < setup.settings.sites; ++site) weights[site] = setup.placement.weight(site);
   return weights;
 }
 
@@ -70,7 +70,7 @@ void TrunkAdmission::find_home_sites(const AdmissionSetup& setup) {
   heard_.resize(settings_.sites);
   home_sites_.clear();
   for (int site = 0; site < settings_.sites; ++site) {
-    if (settings_.shard_of_site(site) == setup.shard && setup.map.pair(site).owner == setup.self)
+    if (settings_.shard_of_site(site) == setup.shard && setup.placement.pair(site).owner == setup.self)
       home_sites_.push_back(site);
   }
 }

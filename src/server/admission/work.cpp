@@ -9,7 +9,7 @@ constexpr std::int64_t kBytesPerNano = 11;
 // Of those two, what it takes to hand verified samples to their block.
 constexpr Nanos kHandedDatagram = 340;
 constexpr std::int64_t kHandedBytesPerNano = 66;
-// A block is checked, held, copied and released, where its samples are only received.
+// A block is checked, held, copied and relayed, where its samples are only received.
 constexpr std::int64_t kPassesOverABlock = 4;
 
 Nanos crossing(const protocol::Settings& settings, std::int64_t link_bytes) {

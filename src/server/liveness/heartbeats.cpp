@@ -172,7 +172,7 @@ Nanos Heartbeats::on_time(Nanos now) {
   context_.now = now;
   if (const protocol::Edition* later = context_.later_edition()) {
     context_.adopt(later->widest);
-    liveness_.meet(context_.settings, later->map);
+    liveness_.meet(context_.settings, later->placement);
   }
   overhead_.store(context_.host.overhead_time(), std::memory_order_relaxed);
   if (is_silent()) {

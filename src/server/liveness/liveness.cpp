@@ -15,16 +15,16 @@ constexpr int kAllKnowAll = 8;
 Liveness::Liveness(const protocol::Settings& settings, NodeId self, std::function<void(int)> hurry)
     : settings_(settings),
       self_(self),
-      map_(settings),
+      placement_(settings),
       peers_(settings.most_servers()),
       contacts_(settings.most_servers()),
       stages_(settings.shards),
       progress_(settings.shards) {
-  meet(settings, map_);
+  meet(settings, placement_);
   hurry_ = std::move(hurry);
 }
 
-void Liveness::meet(const protocol::Settings& settings, const protocol::PoolMap& map) {
+void Liveness::meet(const protocol::Settings& settings, const protocol::Placement& placement) {
   const NodeId self = self_;
   const DealingTree tree(settings.servers);
   for (int other = 0; other < settings.servers; ++other) {
@@ -33,7 +33,7 @@ void Liveness::meet(const protocol::Settings& settings, const protocol::PoolMap&
          tree.may_report_to(other, self.index())))
       add_contact(NodeId::server(other));
   }
-  for (const NodeId standby : map.standbys_of(self)) add_contact(standby);
+  for (const NodeId standby : placement.standbys_of(self)) add_contact(standby);
 }
 
 void Liveness::add_contact(NodeId server) {

@@ -8,7 +8,7 @@
 #include "node/node.h"
 #include "protocol/context.h"
 #include "protocol/messages.h"
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "protocol/recovery_messages.h"
 
 namespace ranpool::server {
@@ -37,9 +37,9 @@ class Liveness {
   Liveness(const protocol::Settings& settings, NodeId self, std::function<void(int)> hurry);
 
   /// That of the start.
-  const protocol::PoolMap& map() const { return map_; }
+  const protocol::Placement& placement() const { return placement_; }
   /// Makes contacts of the dealers and the standbys.
-  void meet(const protocol::Settings& settings, const protocol::PoolMap& map);
+  void meet(const protocol::Settings& settings, const protocol::Placement& placement);
 
   /// The servers that get beacons: this one's partners and dealers, and any other that it has dealt with.
   std::span<const NodeId> contacts() const { return {contacts_.data(), contact_count_.load()}; }
@@ -112,7 +112,7 @@ class Liveness {
     State state;  ///< under the lock
   };
 
-  struct alignas(64) Progress {
+  struct alignas(64) ShardProgress {
     std::atomic<Nanos> read_until = kLongAgo;
     std::atomic<Nanos> wake = kNever;
   };
@@ -125,12 +125,12 @@ class Liveness {
 
   const protocol::Settings& settings_;
   NodeId self_;
-  protocol::PoolMap map_;
+  protocol::Placement placement_;
   std::function<void(int)> hurry_;
   std::vector<Peer> peers_;
   std::vector<NodeId> contacts_;
   std::vector<std::atomic<Stage>> stages_;
-  std::vector<Progress> progress_;  ///< by shard
+  std::vector<ShardProgress> progress_;  ///< by shard
   std::atomic<std::size_t> contact_count_ = 0;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<Nanos> lagged_ = kLongAgo;

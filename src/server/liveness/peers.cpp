@@ -52,8 +52,8 @@ NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
   if (preferred != avoided && can_hold(preferred)) return preferred;
   // One that is idle comes last, and is not ruled out, since this map may lack its return.
   const auto rank = [&](NodeId server) {
-    return std::tuple(!is_in_service(server), server == avoided, !map().pair(site).has(server),
-                      map().spare_rank(site, server));
+    return std::tuple(!is_in_service(server), server == avoided, !placement().pair(site).has(server),
+                      placement().spare_rank(site, server));
   };
   NodeId best;
   for (const NodeId server : contacts()) {

@@ -22,9 +22,9 @@ class Peers {
   Peers(protocol::Context& context, Liveness& liveness, Listener listener);
 
   Liveness& host() { return liveness_; }
-  const protocol::PoolMap& map() const { return *map_; }
-  void grow(const protocol::PoolMap& map) {
-    map_ = &map;
+  const protocol::Placement& placement() const { return *placement_; }
+  void grow(const protocol::Placement& placement) {
+    placement_ = &placement;
     map_changes_ = UINT64_MAX;
   }
   std::span<const NodeId> contacts() const { return liveness_.contacts(); }
@@ -91,7 +91,7 @@ class Peers {
 
   protocol::Context& context_;
   Liveness& liveness_;
-  const protocol::PoolMap* map_ = &liveness_.map();
+  const protocol::Placement* placement_ = &liveness_.placement();
   Listener listener_;
   /// Another part of the server may make a contact of one that this shard does not know yet.
   std::vector<Peer> peers_;

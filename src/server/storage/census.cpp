@@ -18,8 +18,8 @@ bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
   // "None" from another shard than the site's would pass for the server's word.
   if (settings.shard_of_site(census.site) != context_.shard || census.first > places) return false;
   // A node that has lost the site would take what its successor has had freed for a loss.
-  if (releaser_.tenures().of(census.site).upper != upper.index()) {
-    releaser_.correct(upper, census.site);
+  if (relayer_.tenures().of(census.site).upper != upper.index()) {
+    relayer_.correct(upper, census.site);
     return true;
   }
   const HeldBlocks& blocks = store_.blocks();
@@ -30,7 +30,7 @@ bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
     const UserId user = census.site * places + holding.next;
     blocks.for_each_freed(user, [&](const protocol::CopyId& id) { entries_.push_back({id, true}); });
     blocks.for_each_lowest(user, [&](HeldBlock& block) {
-      releaser_.hurry(block);
+      relayer_.hurry(block);
       if (entries_.size() < kMostEntries) {
         entries_.push_back({block.id, false});
       } else {

@@ -9,8 +9,8 @@ namespace ranpool::server {
 /// that it has never served costs nothing, and a backlog costs one entry for each user.
 class CensusTaker {
  public:
-  CensusTaker(protocol::Context& context, const Store& store, Releaser& releaser)
-      : context_(context), store_(store), releaser_(releaser), answers_(context, NodeId::upper(0)) {}
+  CensusTaker(protocol::Context& context, const Store& store, Relayer& relayer)
+      : context_(context), store_(store), relayer_(relayer), answers_(context, NodeId::upper(0)) {}
 
   /// Whether the message was good.
   bool on_census(NodeId upper, const protocol::Census& census);
@@ -20,7 +20,7 @@ class CensusTaker {
  private:
   protocol::Context& context_;
   const Store& store_;
-  Releaser& releaser_;
+  Relayer& relayer_;
   std::vector<protocol::Held> entries_;
   protocol::Outbox answers_;
 };

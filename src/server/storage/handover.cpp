@@ -18,7 +18,7 @@ void Handover::start_afresh() {
   pending_.clear();
 }
 
-int Handover::missing(Progress& progress) const {
+int Handover::missing(BlockProgress& progress) const {
   const auto lost =
       std::remove_if(progress.holders.begin(), progress.holders.end(), [&](const Holder& holder) {
         return peers_.epoch(holder.server) != holder.epoch || !peers_.is_reachable(holder.server);
@@ -27,7 +27,7 @@ int Handover::missing(Progress& progress) const {
   return std::max(0, kHoldersWanted - static_cast<int>(progress.holders.size()));
 }
 
-bool Handover::is_apart_from_holders(const Progress& progress, NodeId server) const {
+bool Handover::is_apart_from_holders(const BlockProgress& progress, NodeId server) const {
   return std::ranges::all_of(
       progress.holders, [&](const Holder& holder) { return context_.settings.apart(holder.server, server); });
 }
@@ -39,12 +39,12 @@ std::vector<NodeId> Handover::servers_for(const HeldBlock& block) const {
     return peers_.is_reachable(server) && peers_.is_in_service(server);
   });
   std::ranges::sort(servers, {}, [&](NodeId server) {
-    return std::pair(server != block.partner, sites_.map().spare_rank(block.attempt.site, server));
+    return std::pair(server != block.partner, sites_.placement().spare_rank(block.attempt.site, server));
   });
   return servers;
 }
 
-std::size_t Handover::ask(const HeldBlock& block, Progress& progress, int servers) {
+std::size_t Handover::ask(const HeldBlock& block, BlockProgress& progress, int servers) {
   const bool first_try = std::exchange(progress.asked, context_.now) == kLongAgo;
   std::size_t sent = 0;
   NodeId asked;
@@ -71,7 +71,7 @@ bool Handover::advance() {
     const protocol::CopyId id = pending_.front();
     pending_.pop_front();
     const HeldBlock* block = store_.find(id);
-    Progress& progress = progress_of(id);
+    BlockProgress& progress = progress_of(id);
     const int servers = missing(progress);
     if (block == nullptr || servers == 0) continue;
     if (context_.now >= progress.asked + kRepeat) unpaid_bytes_ += ask(*block, progress, servers);

@@ -26,19 +26,19 @@ class Handover {
     NodeId server;
     std::uint32_t epoch = 0;
   };
-  struct Progress {
+  struct BlockProgress {
     boost::container::static_vector<Holder, 4> holders;
     Nanos asked = kLongAgo;
   };
   using Key = std::tuple<RunId, UserId, Seq>;
 
-  Progress& progress_of(const protocol::CopyId& id) { return progress_[{id.run, id.user, id.seq}]; }
-  bool is_apart_from_holders(const Progress& progress, NodeId server) const;
+  BlockProgress& progress_of(const protocol::CopyId& id) { return progress_[{id.run, id.user, id.seq}]; }
+  bool is_apart_from_holders(const BlockProgress& progress, NodeId server) const;
   std::vector<NodeId> servers_for(const HeldBlock& block) const;
   /// Drops the holders that have been lost, and returns how many more are needed.
-  int missing(Progress& progress) const;
+  int missing(BlockProgress& progress) const;
   /// Returns the bytes sent.
-  std::size_t ask(const HeldBlock& block, Progress& progress, int servers);
+  std::size_t ask(const HeldBlock& block, BlockProgress& progress, int servers);
 
   protocol::Context& context_;
   Peers& peers_;
@@ -46,7 +46,7 @@ class Handover {
   Store& store_;
   std::uint64_t round_ = 0;
   std::size_t unpaid_bytes_ = 0;  ///< a large block is paid off over the following slots
-  std::map<Key, Progress> progress_;
+  std::map<Key, BlockProgress> progress_;
   std::deque<protocol::CopyId> pending_;
 };
 

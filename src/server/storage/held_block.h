@@ -16,7 +16,7 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
 
   // Beside the spool's, so that a neighbour in any list is written in one cache line.
   protocol::ListHook copy_hook;
-  protocol::ListHook release_hook;
+  protocol::ListHook relay_hook;
 
   Copy copy = Copy::kWanted;
   NodeId partner;
@@ -25,7 +25,7 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
   Ack ack = Ack::kByPartner;
   NodeId heard_from;  ///< only for the history, which must not take the pairing's word
 
-  Nanos release_due = 0;
+  Nanos relay_due = 0;
 };
 
 }  // namespace ranpool::server

@@ -14,8 +14,8 @@ class HeldBlocks {
   HeldBlocks(const protocol::Settings& settings, Arena& arena)
       : arena_(arena), places_per_site_(settings.users_per_site()), sites_(settings.sites) {}
   ~HeldBlocks() {
-    for (ArenaArray<Place>& places : sites_) {
-      for (Place& place : places)
+    for (ArenaArray<BlocksOfPlace>& places : sites_) {
+      for (BlocksOfPlace& place : places)
         place.clear_and_dispose([this](HeldBlock* block) { arena_.destroy(block); });
     }
   }
@@ -23,7 +23,7 @@ class HeldBlocks {
   void grow(const protocol::Settings& settings) { sites_.resize(settings.sites); }
 
   HeldBlock* find(const protocol::CopyId& id) const {
-    Place* place = place_of(id.user);
+    BlocksOfPlace* place = place_of(id.user);
     if (place == nullptr) return nullptr;
     const auto found = place->find({id.run, id.seq});
     return found == place->end() ? nullptr : &*found;
@@ -31,7 +31,7 @@ class HeldBlocks {
   /// Visits the place's lowest block of each generation from each run.
   template <typename Visit>
   void for_each_lowest(UserId user, Visit&& visit) const {
-    Place* place = place_of(user);
+    BlocksOfPlace* place = place_of(user);
     if (place == nullptr) return;
     for (auto block = place->begin(); block != place->end();
          block = place->upper_bound({block->id.run, last_seq_of(block->id.seq)}))
@@ -40,7 +40,7 @@ class HeldBlocks {
   /// Visits the place's erased copies that protocol::Held describes.
   template <typename Visit>
   void for_each_freed(UserId user, Visit&& visit) const {
-    const Place* place = place_of(user);
+    const BlocksOfPlace* place = place_of(user);
     if (place == nullptr) return;
     for (const Freed& freed : place->freed) {
       if (freed.after > 0) visit(protocol::CopyId{freed.run, user, freed.after - 1});
@@ -56,7 +56,7 @@ class HeldBlocks {
 
   /// The block must be absent, and of one of the pool's sites. Null if the arena is full.
   HeldBlock* insert(const protocol::CopyId& id) {
-    Place* place = make_place(id.user);
+    BlocksOfPlace* place = make_place(id.user);
     HeldBlock* block = place == nullptr ? nullptr : arena_.create<HeldBlock>();
     if (block == nullptr) return nullptr;
     block->id = id;
@@ -66,7 +66,7 @@ class HeldBlocks {
   }
   /// On the word of that start of an upper node. `call` is as in protocol::Confirm.
   void erase(HeldBlock& block, Boot upper, std::uint64_t call) {
-    Place& place = *place_of(block.id.user);
+    BlocksOfPlace& place = *place_of(block.id.user);
     const auto is_its = [&](const Freed& freed) { return freed.run == block.id.run && freed.upper == upper; };
     auto* const known = std::find_if(place.freed.begin(), place.freed.end() - 1, is_its);
     std::rotate(place.freed.begin(), known, known + 1);
@@ -74,20 +74,20 @@ class HeldBlocks {
     if (!is_its(freed)) freed = {block.id.run, upper};
     freed.after = std::max(freed.after, block.id.seq + 1);
     if (call > freed.call) std::tie(freed.call, freed.last) = std::pair(call, block.id.seq);
-    place.erase(Place::s_iterator_to(block));
+    place.erase(BlocksOfPlace::s_iterator_to(block));
     arena_.destroy(&block);
     --size_;
   }
 
   template <typename Visit>
   void for_each(Visit&& visit) const {
-    for (const ArenaArray<Place>& places : sites_) {
-      for (const Place& place : places) std::ranges::for_each(place, visit);
+    for (const ArenaArray<BlocksOfPlace>& places : sites_) {
+      for (const BlocksOfPlace& place : places) std::ranges::for_each(place, visit);
     }
   }
   template <typename Visit>
   void for_each_of(int site, Visit&& visit) {
-    for (Place& place : sites_[site]) std::ranges::for_each(place, visit);
+    for (BlocksOfPlace& place : sites_[site]) std::ranges::for_each(place, visit);
   }
 
  private:
@@ -102,25 +102,25 @@ class HeldBlocks {
     std::uint64_t call = 0;  ///< the latest
     Seq last = 0;            ///< the number that it listed
   };
-  struct Place : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<KeyOf>,
-                                       boost::intrusive::constant_time_size<false>> {
+  struct BlocksOfPlace : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<KeyOf>,
+                                               boost::intrusive::constant_time_size<false>> {
     std::array<Freed, protocol::Held::kMostFreed> freed;  ///< the latest first
   };
 
-  Place* make_place(UserId user) {
-    ArenaArray<Place>& places = sites_[user / places_per_site_];
+  BlocksOfPlace* make_place(UserId user) {
+    ArenaArray<BlocksOfPlace>& places = sites_[user / places_per_site_];
     if (places.empty()) places = {arena_, places_per_site_};
     return places.empty() ? nullptr : &places[user % places_per_site_];
   }
 
-  Place* place_of(UserId user) const {
+  BlocksOfPlace* place_of(UserId user) const {
     const UserId site = user / places_per_site_;
     return site < sites_.size() && !sites_[site].empty() ? &sites_[site][user % places_per_site_] : nullptr;
   }
 
   Arena& arena_;
   UserId places_per_site_;
-  std::vector<ArenaArray<Place>> sites_;
+  std::vector<ArenaArray<BlocksOfPlace>> sites_;
   std::size_t size_ = 0;
 };
 

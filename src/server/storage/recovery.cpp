@@ -18,12 +18,12 @@ constexpr Nanos kDeadline = millis(1000);
 
 }  // namespace
 
-Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser)
+Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store, Relayer& relayer)
     : context_(context),
       sites_(sites),
       jobs_(jobs),
       store_(store),
-      releaser_(releaser),
+      relayer_(relayer),
       wanted_(context.arena, kMostWanted),
       use_(context.settings.sites) {
   running_.reserve(kMostRunning);
@@ -53,7 +53,7 @@ bool Recovery::on_site_datagram(const node::Datagram& datagram) {
 }
 
 void Recovery::on_recall(Site& site, const Recall& recall) {
-  if (HeldBlock* held = store_.find(recall.block)) return releaser_.hurry(*held);
+  if (HeldBlock* held = store_.find(recall.block)) return relayer_.hurry(*held);
   // Parts that have come are kept, so that a large record gets through a lossy link.
   const Wanted* known = wanted_.find(recall.block);
   if (known == nullptr || known->parts_missing > 0) sites_.to(site).add(Pull{recall.block, recall.failures});

@@ -6,12 +6,12 @@
 
 namespace ranpool::server {
 
-/// A server's part in finding a block that the upper node lacks: it releases one that it holds, or decodes
+/// A server's part in finding a block that the upper node lacks: it relays one that it holds, or decodes
 /// one again from its site's record. The upper node repeats what it wants, so whatever is dropped here costs
 /// only time.
 class Recovery {
  public:
-  Recovery(protocol::Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser);
+  Recovery(protocol::Context& context, Sites& sites, JobQueue& jobs, Store& store, Relayer& relayer);
 
   /// Whether the datagram was good.
   bool on_site_datagram(const node::Datagram& datagram);
@@ -53,7 +53,7 @@ class Recovery {
   Sites& sites_;
   JobQueue& jobs_;
   Store& store_;
-  Releaser& releaser_;
+  Relayer& relayer_;
   protocol::BlockTable<Wanted> wanted_;
   Queue arriving_;  ///< longest silent first
   Queue whole_;

@@ -28,12 +28,12 @@ std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(Hel
 
 }  // namespace
 
-Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser,
+Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Relayer& relayer,
              spool::HostSpool& spool)
     : context_(context),
       peers_(peers),
       sites_(sites),
-      releaser_(releaser),
+      relayer_(relayer),
       spool_(context, spool),
       // Admission keeps to `held_bytes`. As much again is for the copies of servers that die or drain.
       ceiling_(2 * context.settings.held_bytes + 2 * kReserve + kMostGrowthOnRestore * spool_.bytes_found()),
@@ -62,7 +62,7 @@ bool Store::has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
       bytes_of_upper(id.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
     return true;
   // Nor may the blocks of a site that has gone, which stay when their upper node is back.
-  if (bytes_of_site(id.user) < limit / 4 / bytes_by_site_.size() && releaser_.hears_upper_of(id.user))
+  if (bytes_of_site(id.user) < limit / 4 / bytes_by_site_.size() && relayer_.hears_upper_of(id.user))
     return true;
   if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
@@ -71,11 +71,11 @@ bool Store::has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
   if (at_mark_bytes_ < limit / 4 / context_.settings.shards) return true;
   // That quarter can fill with blocks whose ACKs were lost, while refused ones keep their retries out of the
   // plans. So a block that the upper layers would take at once always gets in: at most one for each user.
-  return releaser_.hears_upper_of(id.user) && !holds({id.run, id.user, id.seq - 1});
+  return relayer_.hears_upper_of(id.user) && !holds({id.run, id.user, id.seq - 1});
 }
 
 std::size_t& Store::bytes_of_upper(UserId user) {
-  return bytes_by_upper_[releaser_.tenures().of(context_.settings.site_of_user(user)).upper];
+  return bytes_by_upper_[relayer_.tenures().of(context_.settings.site_of_user(user)).upper];
 }
 
 bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
@@ -108,7 +108,7 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
 }
 
 void Store::announce(HeldBlock& block, std::uint64_t digest) {
-  releaser_.track(block);
+  relayer_.track(block);
   context_.host.history().record(history::Hold{block.id.user, block.id.seq, digest, context_.now});
 }
 
@@ -153,7 +153,7 @@ HeldBlock* Store::restore(const protocol::Copy& copy, Bytes bytes) {
   return block;
 }
 
-// Nobody is known to hold these too, and some were delivered long ago. So each wants a copy and is released,
+// Nobody is known to hold these too, and some were delivered long ago. So each wants a copy and is relayed,
 // like any block whose partner has died.
 Nanos Store::catch_up() {
   for (int step = 0; step < kRestoredPerStep && !restored_.empty(); ++step) {
@@ -256,7 +256,7 @@ Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t di
 void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
   HeldBlock* block = hold(copy, bytes, history::digest(bytes), true);
   if (block == nullptr) return;
-  releaser_.release(*block);
+  relayer_.relay(*block);
   if (!block->copy_hook.is_linked()) wanted_.push_back(*block);
 }
 
@@ -266,7 +266,7 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (block == nullptr) return true;
   if (context_.settings.apart(context_.self, from)) block->heard_from = from;
   if (pair(*block, from)) acknowledge(*block);
-  releaser_.release(*block);
+  relayer_.relay(*block);
   peers_.to(from, context_.now + context_.timing.heartbeat).add(protocol::Receipt{copy.block});
   return true;
 }
@@ -304,23 +304,23 @@ void Store::forget(HeldBlock& block, Boot upper, std::uint64_t call) {
   bytes_of_site(block.id.user) -= size;
   if (block.at_mark) at_mark_bytes_ -= size;
   spool_.forget(block);
-  blocks_.erase(block, protocol::reader_of(upper, releaser_.tenures().of(block.attempt.site).term), call);
+  blocks_.erase(block, protocol::reader_of(upper, relayer_.tenures().of(block.attempt.site).term), call);
 }
 
 bool Store::on_tenure(NodeId from, const protocol::Tenure& tenure) {
   if (tenure.site >= context_.settings.sites) return context_.may_be_behind();
   if (tenure.upper != from.index() || !protocol::is_plausible(tenure.first_slot)) return false;
-  const protocol::Tenure last = releaser_.tenures().of(tenure.site);
+  const protocol::Tenure last = relayer_.tenures().of(tenure.site);
   if (last.excludes(tenure)) {
-    releaser_.correct(from, tenure.site);
+    relayer_.correct(from, tenure.site);
     return true;
   }
-  releaser_.tenures().follow(tenure);
+  relayer_.tenures().follow(tenure);
   if (last.upper == tenure.upper) return true;
-  releaser_.correct(NodeId::upper(last.upper), tenure.site);
+  relayer_.correct(NodeId::upper(last.upper), tenure.site);
   bytes_by_upper_[last.upper] -= bytes_by_site_[tenure.site];
   bytes_by_upper_[tenure.upper] += bytes_by_site_[tenure.site];
-  blocks_.for_each_of(tenure.site, [&](HeldBlock& block) { releaser_.on_lacking(block); });
+  blocks_.for_each_of(tenure.site, [&](HeldBlock& block) { relayer_.on_lacking(block); });
   return true;
 }
 

@@ -4,7 +4,7 @@
 
 #include "server/sites.h"
 #include "server/storage/held_blocks.h"
-#include "server/storage/releaser.h"
+#include "server/storage/relayer.h"
 #include "spool/spool.h"
 
 namespace ranpool::server {
@@ -14,7 +14,7 @@ namespace ranpool::server {
 class Store {
  public:
   /// Reads back what earlier lives spooled.
-  Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser, spool::HostSpool& spool);
+  Store(protocol::Context& context, Peers& peers, Sites& sites, Relayer& relayer, spool::HostSpool& spool);
   void grow();
 
   /// While it is, the server must be silent, and call only `catch_up`.
@@ -87,7 +87,7 @@ class Store {
   protocol::Context& context_;
   Peers& peers_;
   Sites& sites_;
-  Releaser& releaser_;
+  Relayer& relayer_;
   spool::Spool spool_;
   std::size_t ceiling_;  ///< for all of the server's shards together
   /// Apart from the node's own, so that a long outage of the upper layers cannot starve the slot path.

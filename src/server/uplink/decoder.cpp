@@ -62,7 +62,7 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   }
   // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
   if (pusch.transmission > 0 || attempt.is_cut()) {
-    Progress earlier = soft_.take_progress(attempt.id(), pusch);
+    PartialDecoding earlier = soft_.take_progress(attempt.id(), pusch);
     job.progress = std::move(earlier.bytes);
     job.is_unkept = earlier.is_unkept;
   }
@@ -96,8 +96,8 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
   const HeldBlock* held = attempt.entry.waited > 0 ? store_.find(attempt.id()) : nullptr;
   const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
-  const Progress whole =
-      pusch.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), pusch) : Progress{};
+  const PartialDecoding whole =
+      pusch.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), pusch) : PartialDecoding{};
   const protocol::BlockCheck check = context.settings.carrier(pusch.carrier).block_check;
   if (is_held || whole.bytes) {
     if (pusch.transmission > 0) {

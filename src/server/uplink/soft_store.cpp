@@ -45,21 +45,22 @@ void SoftStore::keep(const protocol::CopyId& id, Kept kept) {
   block->kept[transmission] = std::move(kept);
 }
 
-void SoftStore::keep_progress(const protocol::CopyId& id, Progress progress) {
+void SoftStore::keep_progress(const protocol::CopyId& id, PartialDecoding progress) {
   Block* block = touch(id);
   if (block != nullptr && (progress.is_whole || !block->progress.is_whole))
     block->progress = std::move(progress);
 }
 
-Progress SoftStore::take_progress(const protocol::CopyId& id, const phy::Pusch& pusch) {
+PartialDecoding SoftStore::take_progress(const protocol::CopyId& id, const phy::Pusch& pusch) {
   Block* block = blocks_.find(id);
-  return block != nullptr && block->progress.is_for(pusch) ? std::exchange(block->progress, {}) : Progress{};
+  return block != nullptr && block->progress.is_for(pusch) ? std::exchange(block->progress, {})
+                                                           : PartialDecoding{};
 }
 
-Progress SoftStore::find_whole(const protocol::CopyId& id, const phy::Pusch& pusch) {
+PartialDecoding SoftStore::find_whole(const protocol::CopyId& id, const phy::Pusch& pusch) {
   const Block* block = blocks_.find(id);
   return block != nullptr && block->progress.is_whole && block->progress.is_for(pusch) ? block->progress
-                                                                                       : Progress{};
+                                                                                       : PartialDecoding{};
 }
 
 void SoftStore::keep_alive(const protocol::CopyId& id) {

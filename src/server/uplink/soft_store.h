@@ -22,7 +22,7 @@ struct KeptSlots {
 };
 
 /// The code blocks that have passed, where this server decoded last.
-struct Progress {
+struct PartialDecoding {
   Buffer bytes;
   phy::Pusch of;           ///< the attempt that left it
   bool is_unkept = false;  ///< it rests on attempts that the site has dropped
@@ -44,7 +44,7 @@ class SoftStore {
     std::array<Kept, phy::kMaxTransmissions - 1> kept;
     /// Bytes of each that have arrived, while it is being fetched.
     std::array<std::size_t, phy::kMaxTransmissions - 1> arrived{};
-    Progress progress;
+    PartialDecoding progress;
     protocol::ListHook hook;
     Nanos expires = 0;
 
@@ -54,11 +54,11 @@ class SoftStore {
 
   Block* find(const protocol::CopyId& id) { return blocks_.find(id); }
   void keep(const protocol::CopyId& id, Kept kept);
-  void keep_progress(const protocol::CopyId& id, Progress progress);
+  void keep_progress(const protocol::CopyId& id, PartialDecoding progress);
   /// With no bytes unless there is some for a block of that size and code.
-  Progress take_progress(const protocol::CopyId& id, const phy::Pusch& pusch);
+  PartialDecoding take_progress(const protocol::CopyId& id, const phy::Pusch& pusch);
   /// The same for a whole block, which stays.
-  Progress find_whole(const protocol::CopyId& id, const phy::Pusch& pusch);
+  PartialDecoding find_whole(const protocol::CopyId& id, const phy::Pusch& pusch);
   /// A plan names the block, whether or not it is granted.
   void keep_alive(const protocol::CopyId& id);
   void forget(const protocol::CopyId& id);

@@ -74,7 +74,7 @@ void expect_marks_follow_the_history(FakeSite& site) {
     while (acked.contains({user, mark})) ++mark;
     ASSERT_EQ(site.cell->mark(user), mark);
   }
-  ASSERT_EQ(Cell::progress(site.memory.bytes()).acked, acked.size());
+  ASSERT_EQ(Cell::totals(site.memory.bytes()).acked, acked.size());
 }
 
 /// Plays the rest of the run. `blocks` is how many there must be, if that is known.
@@ -86,7 +86,7 @@ void expect_one_end_each(FakeSite& site, std::optional<std::uint64_t> blocks) {
   ASSERT_TRUE(site.drained());
   expect_marks_follow_the_history(site);
   if (blocks) {
-    ASSERT_EQ(Cell::progress(site.memory.bytes()).created, *blocks);
+    ASSERT_EQ(Cell::totals(site.memory.bytes()).created, *blocks);
   }
 
   std::map<std::pair<UserId, Slot>, Seq> ends;
@@ -160,7 +160,7 @@ TEST(Crash, ABlockIsGivenUpIfAndOnlyIfThatIsRecorded) {
       while (settled.contains({user, mark})) ++mark;
       ASSERT_EQ(next.cell->mark(user), mark);
     }
-    ASSERT_EQ(Cell::progress(next.memory.bytes()).acked, acked);
+    ASSERT_EQ(Cell::totals(next.memory.bytes()).acked, acked);
   }
 }
 

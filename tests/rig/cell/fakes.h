@@ -93,8 +93,8 @@ class FakeSite {
     }
   }
   bool drained() {
-    const Harq::Progress& progress = Cell::progress(memory.bytes());
-    return progress.created == progress.acked;
+    const Harq::Totals& totals = Cell::totals(memory.bytes());
+    return totals.created == totals.acked;
   }
 
   Scenario scenario;

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 #include "rig/sim/simulator.h"
 
 namespace ranpool::rig {
@@ -38,10 +38,10 @@ class SickServer : public testing::Test {
   }
   void expect_named_by_its_sites(NodeId server) const {
     EXPECT_GT(at_sites(Counter::sick_server), 0);
-    const protocol::PoolMap map(settings);
+    const protocol::Placement placement(settings);
     for (int site = 0; site < kSites; ++site) {
       const std::int64_t named = pool->counter(NodeId::site(site), Counter::sick_server);
-      if (named == 0 && map.pair(site).owner != server) continue;
+      if (named == 0 && placement.pair(site).owner != server) continue;
       EXPECT_EQ(named, server.index() + 1) << "site-" << site;
     }
   }

@@ -1,4 +1,4 @@
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 #include <gtest/gtest.h>
 
@@ -20,31 +20,31 @@ Settings skewed(int sites, int servers) {
   return settings;
 }
 
-class PoolMapOf : public testing::TestWithParam<std::pair<int, int>> {
+class PlacementOf : public testing::TestWithParam<std::pair<int, int>> {
  protected:
   const Settings settings = skewed(GetParam().first, GetParam().second);
-  const PoolMap map{settings};
+  const Placement placement{settings};
 };
 
-TEST_P(PoolMapOf, EachSiteRanksEveryServerOnceAndItsPairFirst) {
+TEST_P(PlacementOf, EachSiteRanksEveryServerOnceAndItsPairFirst) {
   for (int site = 0; site < settings.sites; site += 1 + settings.sites / 50) {
-    const std::vector<NodeId> ranking = map.ranking(site);
+    const std::vector<NodeId> ranking = placement.ranking(site);
     ASSERT_EQ(ranking.size(), settings.servers);
     EXPECT_EQ(std::set(ranking.begin(), ranking.end()).size(), settings.servers);
-    EXPECT_EQ((Pair{ranking[0], ranking[1]}), map.pair(site));
+    EXPECT_EQ((Pair{ranking[0], ranking[1]}), placement.pair(site));
     EXPECT_LT(std::ranges::max(ranking).index(), settings.servers);
   }
 }
 
-TEST_P(PoolMapOf, NoPairSharesARackOrAHost) {
+TEST_P(PlacementOf, NoPairSharesARackOrAHost) {
   for (const int racks : {0, 2, 3}) {
     Settings placed = settings;
     placed.domains = racks;
     placed.shards = 1 + racks;
     for (int server = 0; placed.servers > 6 && server < placed.servers; ++server)
       placed.server_hosts.push_back(server / 2);
-    placed.site_shards = PoolMap(placed).shards();
-    const PoolMap placed_map(placed);
+    placed.site_shards = Placement(placed).shards();
+    const Placement placed_map(placed);
     for (int site = 0; site < placed.sites; ++site) {
       const auto [owner, standby] = placed_map.pair(site);
       EXPECT_NE(owner, standby);
@@ -54,21 +54,21 @@ TEST_P(PoolMapOf, NoPairSharesARackOrAHost) {
   }
 }
 
-TEST_P(PoolMapOf, ASurgeOnNeighboursScatters) {
+TEST_P(PlacementOf, ASurgeOnNeighboursScatters) {
   const int width = std::min(settings.sites, settings.servers);
   for (int first = 0; first + width <= settings.sites; ++first) {
     std::map<NodeId, int> hit;
-    for (int site = first; site < first + width; ++site) ASSERT_LE(++hit[map.pair(site).owner], 2);
+    for (int site = first; site < first + width; ++site) ASSERT_LE(++hit[placement.pair(site).owner], 2);
   }
 }
 
-TEST_P(PoolMapOf, ACrashScatters) {
+TEST_P(PlacementOf, ACrashScatters) {
   // Six shards are the default network's.
   for (const auto& [shards, wanted] : {std::pair{1, 3}, {6, 5}}) {
     Settings sharded = settings;
     sharded.shards = shards;
-    sharded.site_shards = PoolMap(sharded).shards();
-    const PoolMap sharded_map(sharded);
+    sharded.site_shards = Placement(sharded).shards();
+    const Placement sharded_map(sharded);
     std::map<NodeId, std::vector<NodeId>> standbys;
     for (int site = 0; site < settings.sites; ++site)
       standbys[sharded_map.pair(site).owner].push_back(sharded_map.pair(site).standby);
@@ -80,61 +80,61 @@ TEST_P(PoolMapOf, ACrashScatters) {
   }
 }
 
-TEST_P(PoolMapOf, NoServerOwnsMoreThanItsShareAndOneSite) {
+TEST_P(PlacementOf, NoServerOwnsMoreThanItsShareAndOneSite) {
   std::map<NodeId, double> load;
   double heaviest = 0;
   double sum = 0;
   for (int site = 0; site < settings.sites; ++site) {
-    load[map.pair(site).owner] += map.weight(site);
-    heaviest = std::max(heaviest, map.weight(site));
-    sum += map.weight(site);
+    load[placement.pair(site).owner] += placement.weight(site);
+    heaviest = std::max(heaviest, placement.weight(site));
+    sum += placement.weight(site);
   }
   EXPECT_NEAR(sum, settings.sites, 1e-6);
   for (const auto& [owner, owned] : load) EXPECT_LE(owned, sum / settings.servers + heaviest);
 }
 
-INSTANTIATE_TEST_SUITE_P(SitesAndServers, PoolMapOf,
+INSTANTIATE_TEST_SUITE_P(SitesAndServers, PlacementOf,
                          testing::Values(std::pair(1, 2), std::pair(7, 2), std::pair(90, 3), std::pair(5, 40),
                                          std::pair(100, 7), std::pair(240, 40), std::pair(2400, 400)));
 
-TEST(PoolMap, ServersOnOneHostAreRefused) {
-  EXPECT_THROW(PoolMap(Settings{.servers = 3, .server_hosts = {0, 0, 0}}), InputError);
+TEST(Placement, ServersOnOneHostAreRefused) {
+  EXPECT_THROW(Placement(Settings{.servers = 3, .server_hosts = {0, 0, 0}}), InputError);
 }
 
-TEST(PoolMap, FewRacksOrHostsDoNotPileStandbysOnAFewServers) {
+TEST(Placement, FewRacksOrHostsDoNotPileStandbysOnAFewServers) {
   for (const int servers : {12, 24, 30, 120}) {
     Settings two_hosts{.servers = servers};
     for (int server = 0; server < servers; ++server) two_hosts.server_hosts.push_back(2 * server / servers);
     for (const Settings& settings : {Settings{.servers = servers, .domains = 2},
                                      Settings{.servers = servers, .domains = 3}, two_hosts}) {
-      const PoolMap map(settings);
+      const Placement placement(settings);
       std::vector<std::size_t> owners(servers);
       for (int server = 0; server < servers; ++server) {
-        for (const NodeId standby : map.standbys_of(NodeId::server(server))) ++owners[standby.index()];
+        for (const NodeId standby : placement.standbys_of(NodeId::server(server))) ++owners[standby.index()];
       }
-      EXPECT_LE(std::ranges::max(owners), 2 * map.standbys_of(NodeId::server(0)).size())
+      EXPECT_LE(std::ranges::max(owners), 2 * placement.standbys_of(NodeId::server(0)).size())
           << servers << " in " << settings.domains;
     }
   }
 }
 
-TEST(PoolMap, EachShardHasOnePartnerAndIsItsPartnerInTurn) {
+TEST(Placement, EachShardHasOnePartnerAndIsItsPartnerInTurn) {
   Settings settings{.servers = 40, .shards = 6};
-  settings.site_shards = PoolMap(settings).shards();
-  const PoolMap map(settings);
+  settings.site_shards = Placement(settings).shards();
+  const Placement placement(settings);
   std::map<std::pair<NodeId, int>, std::set<NodeId>> partners;
   for (int site = 0; site < settings.sites; ++site) {
-    const auto [owner, standby] = map.pair(site);
+    const auto [owner, standby] = placement.pair(site);
     partners[{owner, settings.shard_of_site(site)}].insert(standby);
     partners[{standby, settings.shard_of_site(site)}].insert(owner);
   }
   for (const auto& [shard, all] : partners) EXPECT_EQ(all.size(), 1U);
 }
 
-TEST(PoolMap, EqualSitesAreDealtEvenly) {
-  const PoolMap map(Settings{});
+TEST(Placement, EqualSitesAreDealtEvenly) {
+  const Placement placement(Settings{});
   std::map<NodeId, int> owned;
-  for (int site = 0; site < 240; ++site) ++owned[map.pair(site).owner];
+  for (int site = 0; site < 240; ++site) ++owned[placement.pair(site).owner];
   for (const auto& [owner, count] : owned) EXPECT_EQ(count, 6);
 }
 

@@ -13,14 +13,14 @@ namespace ranpool::server {
 /// Passes held blocks to the upper layers, and reminds them of each until it is confirmed and destroyed.
 /// Every holder does so, which is why none of them matters. A block's bytes go again only to a node that
 /// lacks them.
-class Releaser {
+class Relayer {
  public:
-  explicit Releaser(protocol::Context& context);
+  explicit Relayer(protocol::Context& context);
   void grow();
 
   /// Starts the block's timer. The holder that acknowledges it also sends it at once.
   void track(HeldBlock& block);
-  void release(const HeldBlock& block);
+  void relay(const HeldBlock& block);
   /// The upper node waits for it, so it is the next to be repeated.
   void hurry(HeldBlock& block);
   void on_lacking(HeldBlock& block);
@@ -42,13 +42,13 @@ class Releaser {
   /// Whether it has had time to answer.
   bool misses_upper_of(int site) const;
   /// In place of `on_time`, for a server that has left: it speaks only of the blocks that it holds.
-  Nanos release_remaining();
+  Nanos relay_remaining();
   /// At once, since it may be stopped at any time, and then as often as it would greet.
   void tell_handed_on();
   Nanos on_time(bool has_spare_time);
 
  private:
-  using Queue = protocol::List<HeldBlock, &HeldBlock::release_hook>;
+  using Queue = protocol::List<HeldBlock, &HeldBlock::relay_hook>;
   struct Upper {
     Upper(protocol::Context& context, int index);
     Nanos in_doubt_from() const;
@@ -67,7 +67,7 @@ class Releaser {
     std::size_t packed = 0;        ///< the bytes of repeats in the outbox
     Queue wanted;
     Queue forgotten;  ///< the upper node lacks these, or has restarted since they were sent
-    Queue in_flight;  ///< waiting for their receipts, in order of `release_due`
+    Queue in_flight;  ///< waiting for their receipts, in order of `relay_due`
     Queue recent;     ///< in the same order
     Queue old;        ///< the same, and most likely with the upper node
   };

@@ -1,4 +1,4 @@
-#include "membership/roster.h"
+#include "membership/pool_map.h"
 
 #include <fmt/core.h>
 
@@ -22,16 +22,16 @@ void require_site_and_upper(NodeId site, NodeId upper) {
         fmt::format("a site moves to an upper node, and not {} to {}", site.name(), upper.name()));
 }
 
-bool has_an_upper_in_service(const Roster& roster) {
-  for (int upper = 0; upper < roster.count(NodeKind::kUpper); ++upper) {
-    if (roster.state(NodeId::upper(upper)) == State::kIn) return true;
+bool has_an_upper_in_service(const PoolMap& pool_map) {
+  for (int upper = 0; upper < pool_map.count(NodeKind::kUpper); ++upper) {
+    if (pool_map.state(NodeId::upper(upper)) == State::kIn) return true;
   }
   return false;
 }
 
 }  // namespace
 
-Roster::Roster(const protocol::Settings& settings, const std::string& json) : Roster(settings) {
+PoolMap::PoolMap(const protocol::Settings& settings, const std::string& json) : PoolMap(settings) {
   Json document = parse_document(json, kFormat, settings);
   // A pool grows in place.
   if (std::cmp_greater(number(document, "servers"), settings.servers) ||
@@ -82,7 +82,7 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
   }
 }
 
-std::string Roster::json() const {
+std::string PoolMap::json() const {
   using Ordered = nlohmann::ordered_json;
   Ordered nodes = Ordered::object();
   for (const auto& [node, state] : exceptions_) nodes[node.name()] = name_of(state);
@@ -101,12 +101,12 @@ std::string Roster::json() const {
   return document.dump(2) + '\n';
 }
 
-void Roster::next_version() {
+void PoolMap::next_version() {
   if (version_ == kMaxVersion) throw InputError("the map has used up its versions");
   ++version_;
 }
 
-void Roster::advance_to(std::int64_t known) {
+void PoolMap::advance_to(std::int64_t known) {
   if (version_ > known) return;
   version_ = std::min(known, kMaxVersion);
   next_version();
@@ -120,7 +120,7 @@ void Roster::advance_to(std::int64_t known) {
   }
 }
 
-node::Members Roster::members() const {
+node::Members PoolMap::members() const {
   node::Members members{static_cast<node::MapVersion>(version_), {}, homes_};
   for (const auto& [node, version] : since_) members.terms[node].since = version;
   for (const auto& [node, version] : called_) members.terms[node].called = version;
@@ -131,7 +131,7 @@ node::Members Roster::members() const {
   return members;
 }
 
-void Roster::leave_out(std::span<const NodeId> spares) {
+void PoolMap::leave_out(std::span<const NodeId> spares) {
   for (const NodeId spare : spares) {
     if (addresses_.contains(spare)) continue;
     // A date is the operator's word that it has gone, which an edit neither gives nor takes back.
@@ -140,13 +140,13 @@ void Roster::leave_out(std::span<const NodeId> spares) {
   }
 }
 
-void Roster::declare_dead(NodeId node) {
+void PoolMap::declare_dead(NodeId node) {
   set(node, State::kOut);
   since_.try_emplace(node, version_ + 1);
 }
 
-void Roster::join(NodeId spare, live::Address address, const live::AddressBook& book,
-                  std::span<const NodeId> added) {
+void PoolMap::join(NodeId spare, live::Address address, const live::AddressBook& book,
+                   std::span<const NodeId> added) {
   if (book.unresolved.contains(spare))
     throw InputError(spare.name() + " is no spare, and a node keeps its address");
   std::map<NodeId, live::Address> all = book.nodes;
@@ -180,12 +180,12 @@ void Roster::join(NodeId spare, live::Address address, const live::AddressBook& 
   addresses_[spare] = address;
 }
 
-State Roster::state(NodeId node) const {
+State PoolMap::state(NodeId node) const {
   const auto found = exceptions_.find(node);
   return found == exceptions_.end() ? State::kIn : found->second;
 }
 
-void Roster::set(NodeId node, State state) {
+void PoolMap::set(NodeId node, State state) {
   if ((state == State::kOut) != (this->state(node) == State::kOut)) since_[node] = version_ + 1;
   if (node.kind() == NodeKind::kServer && state == State::kIn && this->state(node) != State::kIn)
     called_[node] = version_ + 1;
@@ -193,12 +193,12 @@ void Roster::set(NodeId node, State state) {
   if (state == State::kIn) exceptions_.erase(node);
 }
 
-int Roster::home_of(int site) const {
+int PoolMap::home_of(int site) const {
   const auto found = homes_.find(site);
   return found == homes_.end() ? settings_->upper_of_site(site) : found->second;
 }
 
-void Roster::move(NodeId site, NodeId upper) {
+void PoolMap::move(NodeId site, NodeId upper) {
   require_site_and_upper(site, upper);
   if (state(upper) != State::kIn)
     throw InputError(fmt::format("{} is {}: add it first", upper.name(), name_of(state(upper))));
@@ -206,13 +206,13 @@ void Roster::move(NodeId site, NodeId upper) {
   if (upper.index() == settings_->upper_of_site(site.index())) homes_.erase(site.index());
 }
 
-int Roster::count(NodeKind kind) const {
+int PoolMap::count(NodeKind kind) const {
   return kind == NodeKind::kServer ? settings_->servers
          : kind == NodeKind::kSite ? settings_->sites
                                    : settings_->uppers;
 }
 
-NodeId Roster::node_named(std::string_view name) const {
+NodeId PoolMap::node_named(std::string_view name) const {
   const std::optional<NodeId> node = NodeId::parse(name);
   if (!node || node->kind() == NodeKind::kSwitch) {
     throw InputError(fmt::format("'{}' is not server-N, site-N or upper-N", name));
@@ -226,7 +226,7 @@ NodeId Roster::node_named(std::string_view name) const {
   return *node;
 }
 
-std::optional<int> Roster::domains_in_service() const {
+std::optional<int> PoolMap::domains_in_service() const {
   bool any_site = false;
   for (int site = 0; site < settings_->sites; ++site)
     any_site |= state(NodeId::site(site)) <= State::kDraining;
@@ -241,29 +241,29 @@ std::optional<int> Roster::domains_in_service() const {
   return static_cast<int>(apart.size());
 }
 
-void apply(Roster& roster, Change change, std::span<const NodeId> nodes) {
+void apply(PoolMap& pool_map, Change change, std::span<const NodeId> nodes) {
   bool thins_cover = false;
   for (const NodeId node : nodes) {
-    const State was = roster.state(node);
+    const State was = pool_map.state(node);
     if (change == Change::kRemove && was < State::kDrained) {
       throw InputError(
           fmt::format("{} has not drained: drain it first, or give --force if it is dead", node.name()));
     }
     if (change == Change::kAdd) {
-      roster.set(node, State::kIn);
+      pool_map.set(node, State::kIn);
     } else if (change == Change::kRemoveUndrained) {
-      roster.declare_dead(node);
+      pool_map.declare_dead(node);
     } else if (change == Change::kRemove) {
-      roster.set(node, State::kOut);
+      pool_map.set(node, State::kOut);
     } else if (was == State::kIn) {
-      roster.set(node, State::kDraining);
+      pool_map.set(node, State::kDraining);
     }
     const bool is_server = node.kind() == NodeKind::kServer;
     thins_cover |= change == Change::kAdd ? node.kind() == NodeKind::kSite && was != State::kIn
                                           : is_server && was == State::kIn;
   }
-  if (!has_an_upper_in_service(roster)) throw InputError("the pool would have no upper node in service");
-  if (const std::optional<int> domains = roster.domains_in_service();
+  if (!has_an_upper_in_service(pool_map)) throw InputError("the pool would have no upper node in service");
+  if (const std::optional<int> domains = pool_map.domains_in_service();
       thins_cover && domains && *domains < 2) {
     throw InputError(fmt::format(
         "the pool would have servers in service in {} failure domains, and needs 2 to acknowledge anything",

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "membership/etcd_config.h"
-#include "membership/roster.h"
+#include "membership/pool_map.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::membership {
@@ -11,9 +11,9 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-class RosterTest : public testing::Test {
+class PoolMapTest : public testing::Test {
  protected:
-  RosterTest() {
+  PoolMapTest() {
     settings.servers = 3;
     settings.sites = 2;
   }
@@ -21,40 +21,40 @@ class RosterTest : public testing::Test {
   void change(Change what, const std::vector<const char*>& names) {
     std::vector<NodeId> nodes;
     nodes.reserve(names.size());
-    for (const char* name : names) nodes.push_back(roster.node_named(name));
-    Roster next = roster;
+    for (const char* name : names) nodes.push_back(pool_map.node_named(name));
+    PoolMap next = pool_map;
     apply(next, what, nodes);
     next.next_version();
-    roster = next;
+    pool_map = next;
   }
 
   protocol::Settings settings;
-  Roster roster{settings};
+  PoolMap pool_map{settings};
 };
 
-TEST_F(RosterTest, ANodeIsRemovedOnlyOnceDrainedOrByForce) {
+TEST_F(PoolMapTest, ANodeIsRemovedOnlyOnceDrainedOrByForce) {
   const NodeId server = NodeId::server(1);
   change(Change::kDrain, {"server-1"});
   EXPECT_THAT([&] { change(Change::kRemove, {"server-1"}); },
               ThrowsMessage<InputError>(HasSubstr("--force")));
-  roster.set(server, State::kDrained);
+  pool_map.set(server, State::kDrained);
   change(Change::kDrain, {"server-1"});
-  EXPECT_EQ(roster.state(server), State::kDrained);
+  EXPECT_EQ(pool_map.state(server), State::kDrained);
   change(Change::kRemove, {"server-1"});
   change(Change::kRemoveUndrained, {"site-0"});
-  EXPECT_EQ(roster.state(server), State::kOut);
-  EXPECT_EQ(Roster(settings, roster.json()), roster);
+  EXPECT_EQ(pool_map.state(server), State::kOut);
+  EXPECT_EQ(PoolMap(settings, pool_map.json()), pool_map);
   change(Change::kAdd, {"server-1", "site-0"});
   for (int index = 0; index < settings.servers; ++index)
-    EXPECT_EQ(roster.state(NodeId::server(index)), State::kIn) << index;
+    EXPECT_EQ(pool_map.state(NodeId::server(index)), State::kIn) << index;
   for (int index = 0; index < settings.sites; ++index)
-    EXPECT_EQ(roster.state(NodeId::site(index)), State::kIn) << index;
+    EXPECT_EQ(pool_map.state(NodeId::site(index)), State::kIn) << index;
 }
 
 using Term = node::Members::Term;
 
-TEST_F(RosterTest, AddingAndRemovingDateANodeAndACallBackIsDatedApart) {
-  const auto term = [&] { return Roster(settings, roster.json()).members().of(NodeId::server(1)); };
+TEST_F(PoolMapTest, AddingAndRemovingDateANodeAndACallBackIsDatedApart) {
+  const auto term = [&] { return PoolMap(settings, pool_map.json()).members().of(NodeId::server(1)); };
   change(Change::kDrain, {"server-1"});
   change(Change::kAdd, {"server-1"});
   EXPECT_EQ(term(), (Term{.called = 2}));
@@ -66,16 +66,16 @@ TEST_F(RosterTest, AddingAndRemovingDateANodeAndACallBackIsDatedApart) {
   EXPECT_EQ(term(), (Term{false, 5, false, 5}));
 }
 
-TEST_F(RosterTest, AMapWithoutDatesGetsThemForGoodAtTheNextChange) {
-  roster = Roster(settings, R"({"format": 1, "version": 4, "servers": 3, "sites": 2,
+TEST_F(PoolMapTest, AMapWithoutDatesGetsThemForGoodAtTheNextChange) {
+  pool_map = PoolMap(settings, R"({"format": 1, "version": 4, "servers": 3, "sites": 2,
       "nodes": {"server-2": "out", "site-0": "drained", "site-1": "out"}})");
-  roster.leave_out(std::array{NodeId::site(1)});
+  pool_map.leave_out(std::array{NodeId::site(1)});
   change(Change::kAdd, {"site-0"});
   const node::Members expected{5, {{NodeId::server(2), {true, 4}}, {NodeId::site(1), {true, 0}}}};
-  EXPECT_EQ(Roster(settings, roster.json()).members(), expected);
+  EXPECT_EQ(PoolMap(settings, pool_map.json()).members(), expected);
 }
 
-TEST_F(RosterTest, EverySiteThatCarriesTrafficKeepsTwoServers) {
+TEST_F(PoolMapTest, EverySiteThatCarriesTrafficKeepsTwoServers) {
   change(Change::kDrain, {"server-0"});
   const auto refused = ThrowsMessage<InputError>(HasSubstr("needs 2"));
   EXPECT_THAT([&] { change(Change::kDrain, {"server-1"}); }, refused);
@@ -83,12 +83,12 @@ TEST_F(RosterTest, EverySiteThatCarriesTrafficKeepsTwoServers) {
   change(Change::kRemoveUndrained, {"site-0", "site-1", "server-1"});
   EXPECT_THAT([&] { change(Change::kAdd, {"site-0"}); }, refused);
   change(Change::kAdd, {"site-0", "server-0"});
-  EXPECT_EQ(roster.state(NodeId::site(0)), State::kIn);
+  EXPECT_EQ(pool_map.state(NodeId::site(0)), State::kIn);
 }
 
-TEST_F(RosterTest, ABadMapNamesItsFault) {
+TEST_F(PoolMapTest, ABadMapNamesItsFault) {
   const std::string head = R"({"format": 1, "version": 4, "servers": 3, "sites": 2, )";
-  EXPECT_EQ(Roster(settings, "\xEF\xBB\xBF" + head + "\r\n\"nodes\": {}}").version(), 4);
+  EXPECT_EQ(PoolMap(settings, "\xEF\xBB\xBF" + head + "\r\n\"nodes\": {}}").version(), 4);
   for (const auto& bad : std::vector<std::pair<std::string, std::string>>{
            {"", "parse error"},
            {"[]", "'format'"},
@@ -101,7 +101,7 @@ TEST_F(RosterTest, ABadMapNamesItsFault) {
            {head + R"("nodes": {"server-3": "out"}})", "0 to 2"},
            {head + R"("nodes": {"switch": "out"}})", "not server-N, site-N or upper-N"},
            {head + R"("nodes": {"site-0": 1}})", "must be in, draining"}}) {
-    EXPECT_THAT([&] { Roster(settings, bad.first); }, ThrowsMessage<InputError>(HasSubstr(bad.second)));
+    EXPECT_THAT([&] { PoolMap(settings, bad.first); }, ThrowsMessage<InputError>(HasSubstr(bad.second)));
   }
 }
 

@@ -12,7 +12,7 @@
 #include "protocol/settings.h"
 
 /// The part of the pool map that changes while traffic flows: which nodes are in service, and which upper
-/// node each site belongs to. Where each site's pair lies is fixed by the settings, in protocol::PoolMap.
+/// node each site belongs to. Where each site's pair lies is fixed by the settings, in protocol::Placement.
 namespace ranpool::membership {
 
 enum class State : std::uint8_t {
@@ -25,12 +25,12 @@ inline constexpr std::array<std::string_view, 4> kStateNames = {"in", "draining"
 constexpr std::string_view name_of(State state) { return kStateNames.at(static_cast<std::size_t>(state)); }
 
 /// One version of the map. Version 0 has everything in service.
-class Roster {
+class PoolMap {
  public:
   /// `settings` outlives it.
-  explicit Roster(const protocol::Settings& settings) : settings_(&settings) {}
+  explicit PoolMap(const protocol::Settings& settings) : settings_(&settings) {}
   /// Throws InputError, also for the map of another pool, or of a larger one.
-  Roster(const protocol::Settings& settings, const std::string& json);
+  PoolMap(const protocol::Settings& settings, const std::string& json);
   std::string json() const;
 
   std::int64_t version() const { return version_; }
@@ -63,7 +63,7 @@ class Roster {
   void retire(NodeId node, node::FolderId folder) { retired_.emplace(node, folder); }
   bool is_retired(NodeId node, node::FolderId folder) const { return retired_.contains({node, folder}); }
   const std::set<std::pair<NodeId, node::FolderId>>& retired() const { return retired_; }
-  bool operator==(const Roster&) const = default;
+  bool operator==(const PoolMap&) const = default;
 
   /// Reads `server-N`, `site-N` or `upper-N` of this pool. Throws InputError.
   NodeId node_named(std::string_view name) const;
@@ -88,6 +88,6 @@ class Roster {
 enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kRemoveUndrained };
 
 /// An operator's change. Asking twice is the same as asking once. Throws InputError if it is refused.
-void apply(Roster& roster, Change change, std::span<const NodeId> nodes);
+void apply(PoolMap& pool_map, Change change, std::span<const NodeId> nodes);
 
 }  // namespace ranpool::membership

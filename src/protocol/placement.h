@@ -8,14 +8,14 @@
 namespace ranpool::protocol {
 
 /// Which servers work for which site. It decides who does the work, and never what is safe.
-class PoolMap {
+class Placement {
  public:
   /// `settings` outlives it.
-  explicit PoolMap(const Settings& settings);
+  explicit Placement(const Settings& settings);
 
   /// The site's owner and standby while all servers live. They are in different failure domains.
   Pair pair(int site) const { return pairs_[site]; }
-  /// For Settings::site_shards. The map keeps to as much of that as is filled in.
+  /// For Settings::site_shards. It keeps to as much of that as is filled in.
   const std::vector<std::uint8_t>& shards() const { return shards_; }
   /// All servers in the order in which the site wants them: its pair, then the spares by rendezvous hashing.
   std::vector<NodeId> ranking(int site) const;

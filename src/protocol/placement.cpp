@@ -1,4 +1,4 @@
-#include "protocol/pool_map.h"
+#include "protocol/placement.h"
 
 #include <algorithm>
 #include <numeric>
@@ -127,7 +127,7 @@ int lightest_standby(const Settings& settings, const std::vector<NodeId>& standb
 
 // A site's packets are work for one shard on each server of its pair. The heaviest site goes first, to the
 // two that have the least.
-PoolMap::PoolMap(const Settings& settings)
+Placement::Placement(const Settings& settings)
     : settings_(settings),
       weights_(relative_weights(settings)),
       standbys_(choose_standbys(settings)),
@@ -165,7 +165,7 @@ PoolMap::PoolMap(const Settings& settings)
   }
 }
 
-const std::vector<NodeId>& PoolMap::standbys_of(NodeId owner) const {
+const std::vector<NodeId>& Placement::standbys_of(NodeId owner) const {
   const std::vector<NodeId>& chosen = standbys_[owner.index()];
   if (chosen.empty()) {
     throw InputError(owner.name() +
@@ -176,13 +176,13 @@ const std::vector<NodeId>& PoolMap::standbys_of(NodeId owner) const {
 }
 
 // Those that can replace either member come first, since a whole rack may fail.
-std::uint64_t PoolMap::spare_rank(int site, NodeId server) const {
+std::uint64_t Placement::spare_rank(int site, NodeId server) const {
   const bool fits_both =
       settings_.apart(server, pair(site).owner) && settings_.apart(server, pair(site).standby);
   return mix(mix(kRendezvousLabel, site), server.index()) >> 1 | (fits_both ? 0 : std::uint64_t{1} << 63);
 }
 
-std::vector<NodeId> PoolMap::ranking(int site) const {
+std::vector<NodeId> Placement::ranking(int site) const {
   std::vector<std::pair<std::uint64_t, NodeId>> spares;
   for (int index = 0; index < settings_.servers; ++index) {
     const NodeId server = NodeId::server(index);

@@ -1,4 +1,4 @@
-#include "server/storage/releaser.h"
+#include "server/storage/relayer.h"
 
 #include "protocol/ledger_messages.h"
 
@@ -19,52 +19,52 @@ constexpr std::int64_t kRepeatBytesPerSlot = 120'000;
 
 }  // namespace
 
-Releaser::Upper::Upper(protocol::Context& context, int index)
+Relayer::Upper::Upper(protocol::Context& context, int index)
     : outbox(context, NodeId::upper(index)),
       pace(context.settings, kRepeatBytesPerSlot / context.settings.shards) {}
 
-Nanos Releaser::Upper::in_doubt_from() const { return std::min(heard + kUpperSilence, unheard_since); }
+Nanos Relayer::Upper::in_doubt_from() const { return std::min(heard + kUpperSilence, unheard_since); }
 
-Releaser::Releaser(protocol::Context& context)
+Relayer::Relayer(protocol::Context& context)
     : context_(context), allowance_(kRepeatBytesPerSlot / context.settings.shards) {
   grow();
 }
 
-void Releaser::grow() {
+void Relayer::grow() {
   tenures_.grow(context_.settings);
   while (std::ssize(uppers_) < context_.settings.uppers)
     uppers_.emplace_back(context_, static_cast<int>(uppers_.size()));
 }
 
-Releaser::Upper& Releaser::upper_of(const HeldBlock& block) {
+Relayer::Upper& Relayer::upper_of(const HeldBlock& block) {
   return uppers_[tenures_.of(block.attempt.site).upper];
 }
 
-void Releaser::move(HeldBlock& block, Queue& queue, Nanos wait) const {
-  block.release_hook.unlink();
-  block.release_due = context_.now + wait;
+void Relayer::move(HeldBlock& block, Queue& queue, Nanos wait) const {
+  block.relay_hook.unlink();
+  block.relay_due = context_.now + wait;
   queue.push_back(block);
 }
 
-void Releaser::track(HeldBlock& block) { move(block, upper_of(block).recent, kFirstRepeat); }
+void Relayer::track(HeldBlock& block) { move(block, upper_of(block).recent, kFirstRepeat); }
 
-void Releaser::release(const HeldBlock& block) { write(block, block.bytes.bytes()); }
+void Relayer::relay(const HeldBlock& block) { write(block, block.bytes.bytes()); }
 
-void Releaser::write(const HeldBlock& block, Bytes bytes) {
+void Relayer::write(const HeldBlock& block, Bytes bytes) {
   upper_of(block).outbox.add_with(
-      protocol::Release{block.id, block.origin, block.partner, block.attempt.slot, block.snr}, bytes);
+      protocol::Relay{block.id, block.origin, block.partner, block.attempt.slot, block.snr}, bytes);
 }
 
-void Releaser::hurry(HeldBlock& block) { move(block, upper_of(block).wanted, 0); }
+void Relayer::hurry(HeldBlock& block) { move(block, upper_of(block).wanted, 0); }
 
-void Releaser::on_lacking(HeldBlock& block) { move(block, upper_of(block).forgotten, 0); }
+void Relayer::on_lacking(HeldBlock& block) { move(block, upper_of(block).forgotten, 0); }
 
-void Releaser::on_receipt(NodeId from, HeldBlock* block) {
+void Relayer::on_receipt(NodeId from, HeldBlock* block) {
   uppers_[from.index()].pace.on_receipt();
   if (block != nullptr) move(*block, upper_of(*block).old, kLaterRepeats);
 }
 
-bool Releaser::on_datagram(const node::Datagram& datagram) {
+bool Relayer::on_datagram(const node::Datagram& datagram) {
   Upper& upper = uppers_[datagram.envelope.from.index()];
   if (datagram.envelope.life < upper.life) return false;
   if (std::exchange(upper.life, datagram.envelope.life) != upper.life) {
@@ -76,12 +76,12 @@ bool Releaser::on_datagram(const node::Datagram& datagram) {
   return true;
 }
 
-void Releaser::on_hello(NodeId from, const protocol::Hello& hello) {
+void Relayer::on_hello(NodeId from, const protocol::Hello& hello) {
   Nanos& since = uppers_[from.index()].unheard_since;
   since = hello.hears_you ? kNever : std::min(since, context_.now);
 }
 
-void Releaser::on_pulse(NodeId from, const protocol::Pulse& pulse) {
+void Relayer::on_pulse(NodeId from, const protocol::Pulse& pulse) {
   Upper& asker = uppers_[from.index()];
   if (pulse.is_fit) asker.fit = context_.now;
   const protocol::Present present{static_cast<std::uint16_t>((uppers_.size() + 7) / 8)};
@@ -93,39 +93,39 @@ void Releaser::on_pulse(NodeId from, const protocol::Pulse& pulse) {
   }
 }
 
-bool Releaser::is_silent(const Upper& upper) const { return context_.now > upper.heard + kUpperSilence; }
+bool Relayer::is_silent(const Upper& upper) const { return context_.now > upper.heard + kUpperSilence; }
 
-bool Releaser::hears_upper_of(UserId user) const {
+bool Relayer::hears_upper_of(UserId user) const {
   return !is_silent(uppers_[tenures_.of(context_.settings.site_of_user(user)).upper]);
 }
 
-void Releaser::keep_in_touch(int site) {
+void Relayer::keep_in_touch(int site) {
   Upper& upper = uppers_[tenures_.of(site).upper];
   if (context_.now < std::max(upper.in_doubt_from(), upper.asked + kUpperSilence / 2)) return;
   upper.asked = context_.now;
   upper.outbox.add(protocol::Hello{false});
 }
 
-bool Releaser::misses_upper_of(int site) const {
+bool Relayer::misses_upper_of(int site) const {
   return context_.now > uppers_[tenures_.of(site).upper].in_doubt_from() + kUpperSilence;
 }
 
-void Releaser::flush(Upper& upper) {
+void Relayer::flush(Upper& upper) {
   upper.outbox.flush();
   upper.packed = 0;
 }
 
-void Releaser::expire(Upper& upper) const {
-  while (!upper.in_flight.empty() && upper.in_flight.front().release_due <= context_.now) {
+void Relayer::expire(Upper& upper) const {
+  while (!upper.in_flight.empty() && upper.in_flight.front().relay_due <= context_.now) {
     upper.pace.on_loss();
     move(upper.in_flight.front(), upper.recent, kFirstRepeat);
   }
 }
 
-void Releaser::repeat(Upper& upper, Queue& queue) {
+void Relayer::repeat(Upper& upper, Queue& queue) {
   // The messages about it, with their headers.
   constexpr std::size_t kAround =
-      wire_size<protocol::Release>() + wire_size<protocol::Repeat>() + 2 * fronthaul::kEcpriOverheadBytes;
+      wire_size<protocol::Relay>() + wire_size<protocol::Repeat>() + 2 * fronthaul::kEcpriOverheadBytes;
   while (!queue.empty() && allowance_.has_room() && upper.pace.has_room()) {
     HeldBlock& block = queue.front();
     const std::size_t size = block.bytes.size() + kAround;
@@ -133,7 +133,7 @@ void Releaser::repeat(Upper& upper, Queue& queue) {
     if (upper.packed == 0 ||
         node::kEnvelopeBytes + upper.packed + size > protocol::fronthaul_limit(context_.settings))
       flush(upper);
-    release(block);
+    relay(block);
     upper.outbox.add(protocol::Repeat{block.id});
     upper.packed += size;
     upper.pace.spend(size);
@@ -142,8 +142,8 @@ void Releaser::repeat(Upper& upper, Queue& queue) {
   }
 }
 
-void Releaser::remind(Upper& upper, Queue& queue) {
-  while (!queue.empty() && allowance_.has_room() && queue.front().release_due <= context_.now) {
+void Relayer::remind(Upper& upper, Queue& queue) {
+  while (!queue.empty() && allowance_.has_room() && queue.front().relay_due <= context_.now) {
     write(queue.front(), {});
     allowance_.spend_on_block(0);
     move(queue.front(), upper.old, kLaterRepeats);
@@ -151,12 +151,12 @@ void Releaser::remind(Upper& upper, Queue& queue) {
 }
 
 // A silent upper node gets one block now and then, which it answers when it is back.
-void Releaser::try_one(Upper& upper) {
+void Relayer::try_one(Upper& upper) {
   if (context_.now < upper.repeated + kUpperSilence || !allowance_.has_room()) return;
   for (Queue* queue : {&upper.wanted, &upper.forgotten, &upper.recent, &upper.old}) {
-    if (queue->empty() || queue->front().release_due > context_.now) continue;
+    if (queue->empty() || queue->front().relay_due > context_.now) continue;
     HeldBlock& block = queue->front();
-    release(block);
+    relay(block);
     allowance_.spend_on_block(block.bytes.size());
     upper.repeated = context_.now;
     return move(block, upper.old, kLaterRepeats);
@@ -164,7 +164,7 @@ void Releaser::try_one(Upper& upper) {
 }
 
 template <typename Speak>
-void Releaser::for_each_upper(bool has_spare_time, Speak speak) {
+void Relayer::for_each_upper(bool has_spare_time, Speak speak) {
   if (context_.now < due_) return;
   due_ = context_.now + kBatchTime;
   allowance_.refill(context_.now, has_spare_time);
@@ -178,7 +178,7 @@ void Releaser::for_each_upper(bool has_spare_time, Speak speak) {
   }
 }
 
-void Releaser::speak_of_blocks(Upper& upper) {
+void Relayer::speak_of_blocks(Upper& upper) {
   if (is_silent(upper)) return try_one(upper);
   repeat(upper, upper.wanted);
   repeat(upper, upper.forgotten);
@@ -186,7 +186,7 @@ void Releaser::speak_of_blocks(Upper& upper) {
   remind(upper, upper.old);
 }
 
-void Releaser::tell_handed_on() {
+void Relayer::tell_handed_on() {
   for (Upper& upper : uppers_) {
     if (context_.now < upper.told_handed_on + kGreetEvery) continue;
     upper.told_handed_on = context_.now;
@@ -197,12 +197,12 @@ void Releaser::tell_handed_on() {
   }
 }
 
-Nanos Releaser::release_remaining() {
+Nanos Relayer::relay_remaining() {
   for_each_upper(true, [&](Upper& upper) { speak_of_blocks(upper); });
   return due_;
 }
 
-Nanos Releaser::on_time(bool has_spare_time) {
+Nanos Relayer::on_time(bool has_spare_time) {
   for_each_upper(has_spare_time, [&](Upper& upper) {
     if (context_.now >= upper.greeted + upper.greet_gap) {
       upper.outbox.add(protocol::Hello{true});
