@@ -99,6 +99,9 @@ class HostedNode final : public node::Host {
   Nanos host_clock_lead() const override;
   Nanos steady_lead() const override { return offset_; }
   bool prefault() const override { return prefault_; }
+#ifdef RANPOOL_SANITIZED
+  bool checks_invariants() const override { return true; }
+#endif
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }
   node::CarrierCounters* carrier_counters(CarrierId carrier) override {

@@ -68,6 +68,10 @@ class Host {
   virtual Nanos steady_lead() const { return 0; }
   /// Whether memory should be touched at start rather than on the slot path. The simulator says no.
   virtual bool prefault() const = 0;
+  /// Whether a node that breaks an invariant stops there, which shows a bug before it has done harm. It is
+  /// off in a live pool, where one bug could stop both holders of a block at once. The simulator and the
+  /// tests turn it on, and so does RANPOOL_SANITIZE: use that to trace a live fault (journal/invariants.md).
+  virtual bool checks_invariants() const { return false; }
 
   virtual history::Recorder& history() = 0;
   virtual Counters& counters() = 0;

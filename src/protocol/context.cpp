@@ -23,6 +23,7 @@ Context::Context(const Settings& node_settings, NodeId node, node::Host& node_ho
       self(node),
       shard(static_cast<std::uint8_t>(node.kind() == NodeKind::kSite ? settings.shard_of_site(node.index())
                                                                      : server_shard)),
+      checks_invariants(node_host.checks_invariants()),
       boot(node_host.boot()),
       fingerprint(fingerprint_of(settings)),
       host(node_host),

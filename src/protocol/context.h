@@ -4,6 +4,7 @@
 #include "node/node.h"
 #include "protocol/edition.h"
 #include "protocol/incarnations.h"
+#include "protocol/invariant.h"
 #include "protocol/placement.h"
 #include "protocol/planted.h"
 #include "protocol/settings.h"
@@ -57,6 +58,7 @@ struct Context {
   const NodeId self;
   /// The part of a server that this is, or that a site belongs to.
   const std::uint8_t shard;
+  const bool checks_invariants;
   const Boot boot;
   const std::uint32_t fingerprint;
   node::Host& host;

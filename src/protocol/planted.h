@@ -15,7 +15,12 @@ bool is_planted(const Settings& settings, PlantedBug bug) {
   return CompiledIn && settings.planted_bug == bug;
 }
 
-/// Throws InputError for a bug that this program cannot play. A simulated network plays kNoThirdCopy itself.
+/// A simulated network plays kNoThirdCopy itself.
+constexpr bool is_in_the_nodes(PlantedBug bug) {
+  return bug != PlantedBug::kNone && bug != PlantedBug::kNoThirdCopy;
+}
+
+/// Throws InputError for a bug that this program cannot play.
 void require_plantable(const Settings& settings, bool simulated);
 
 }  // namespace ranpool::protocol

@@ -55,11 +55,16 @@ bool Custody::has_room(const PlannedBlock& block) {
   if (is_at_mark(block)) return kept_.fullness() < 1 || is_all_safe();
   if (kept_.fullness() >= 1 || !is_all_safe() || context_.now < servers_full_until_) return false;
   const UserId user = block.pusch.user;
-  const KeptSamples::Block* first = kept_.find({user, mac_.mark(user)});
-  return mac_.is_idle(user, mac_.mark(user)) && (first == nullptr || !kept_.first_slot(*first));
+  return mac_.is_idle(user, mac_.mark(user)) && !has_samples_of({user, mac_.mark(user)});
+}
+
+bool Custody::has_samples_of(const BlockId& id) {
+  const KeptSamples::Block* block = kept_.find(id);
+  return block != nullptr && kept_.first_slot(*block);
 }
 
 void Custody::on_ack(const BlockId& block, Slot slot) {
+  RANPOOL_INVARIANT(context_, "the site has a third copy of what it acknowledges", has_samples_of(block));
   roll_.on_ack(block, slot);
   marks_.on_mark_moved(block.user);
   servers_full_until_ = kLongAgo;

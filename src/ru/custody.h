@@ -72,6 +72,7 @@ class Custody {
   }
   bool has_acks_above_marks() const;
   bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.pusch.user); }
+  bool has_samples_of(const protocol::BlockId& id);
   bool has_room(const PlannedBlock& block);
   KeptSamples::Block* kept_of(const PlannedBlock& block) { return kept_.find({block.pusch.user, block.seq}); }
   /// Whether the block's earlier attempts may stay beside this one.

@@ -54,7 +54,10 @@ DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
     gathering.context = wanted;
     missing_.on_submitted(wanted.slot);
   }
-  return gathering.context == wanted ? &gathering : nullptr;
+  if (gathering.context != wanted) return nullptr;
+  RANPOOL_INVARIANT(context_, "bits are gathered only for the slot that they name",
+                    gathering.context == slot);
+  return &gathering;
 }
 
 bool DownlinkGate::on_bit_sequence(Gathering& slot, Bytes payload) {
@@ -122,6 +125,9 @@ void DownlinkGate::air(Slot slot, int eaxc, Bytes encoded) {
   // Once the slot is over, what was meant for it is stale. The site may be held up at any instant.
   const auto is_over = [&] { return clock_.latest_time() >= slot_end(slot); };
   if (slot <= overtaken_ || is_over()) return;
+  RANPOOL_INVARIANT(context_, "a carrier's slot airs once",
+                    aired_[slot].slot != slot || (aired_[slot].carriers >> eaxc & 1) == 0);
+  RANPOOL_INVARIANT(context_, "no slot airs before its gate", context_.now >= gate_.time_of(slot));
   radio_.transmit(carrier_of(eaxc), slot, sections_);
   if (is_over()) doubted_[slot] = slot;
   if (aired_[slot].slot != slot) aired_[slot] = {slot};

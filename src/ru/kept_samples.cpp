@@ -191,6 +191,7 @@ void KeptSamples::free_pages(std::uint32_t first) {
   std::size_t count = 1;
   for (; links_[last].next != kNone; ++count) last = links_[last].next;
   links_[last].next = std::exchange(free_, first);
+  RANPOOL_INVARIANT(context_, "a kept page is freed once", count <= pages_in_use_);
   pages_in_use_ -= count;
   context_.count(node::Counter::kept_bytes, -static_cast<std::int64_t>(count * kPageBytes));
 }

@@ -49,6 +49,7 @@ void Uplink::plan(Slot slot) {
   mac_.on_credit(limit_.credit());
   const std::span<const PlannedBlock> blocks = custody_.plan(slot);
   OpenSlot& open = slots_[slot];
+  RANPOOL_INVARIANT(context_, "a slot's attempts end before its room is used again", open.attempts.empty());
   open.slot = slot;
   open.pair = header.pair;
   const std::span<const std::uint16_t> chosen = limit_.choose(slot, blocks);
@@ -136,6 +137,7 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   open->granted_bytes += bytes;
   if (context_.now > slot_end(slot) + open->window.start) open->late_bytes += bytes;
   attempt.outcome.server = server;
+  RANPOOL_INVARIANT(context_, "an attempt is granted or refused once", open->undecided > 0);
   --open->undecided;
   return true;
 }
@@ -165,6 +167,7 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
   // Like a late grant, it leaves the attempt to be missed.
   if (datagram.arrived > slot_end(slot)) return true;
   attempt.outcome.server = datagram.envelope.from;
+  RANPOOL_INVARIANT(context_, "an attempt is granted or refused once", open->undecided > 0);
   --open->undecided;
   context_.count(counters_of(refusal.cause).at_site);
   if (refusal.cause == protocol::Refusal::Cause::kMemory) {
@@ -229,6 +232,9 @@ bool Uplink::on_measurement(const protocol::Measurement& measured) {
 }
 
 void Uplink::end(Attempt& attempt, End how, Nanos when) {
+  RANPOOL_INVARIANT(context_, "an attempt has one outcome", !attempt.ended);
+  RANPOOL_INVARIANT(context_, "no sample of a refused attempt has left",
+                    how != End::kRefused || attempt.outcome.samples_sent == kNever);
   attempt.ended = true;
   attempt.foreseen = {};
   attempt.outcome.end = how;

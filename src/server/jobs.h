@@ -85,6 +85,7 @@ class JobQueue {
   }
   template <typename T>
   Arena::Ptr<T> take_back(node::Job& job) {
+    RANPOOL_INVARIANT(context_, "a job comes back once", outstanding_ > 0);
     --outstanding_;
     return Arena::Ptr<T>(static_cast<T*>(&job), {&context_.arena});
   }

@@ -5,6 +5,8 @@ namespace ranpool::upper {
 void Calls::look() {
   const Number unsynced = std::min<Number>(application_.unsynced(context_.now), last_);
   const Number synced = context_.planted(protocol::PlantedBug::kConfirmUnsynced) ? last_ : last_ - unsynced;
+  RANPOOL_INVARIANT(context_, "no call counts as synced before the application's word",
+                    synced + unsynced <= last_);
   // A long sync ends all at once, and its confirmations must not take the next slots' time.
   constexpr Number kCatchUpPerSlot = 1024;
   const Number most = 2 * (last_ - std::exchange(last_seen_, last_)) + kCatchUpPerSlot;

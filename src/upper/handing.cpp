@@ -23,6 +23,10 @@ Span span_of(Kind kind, const Copy& copy) {
 }  // namespace
 
 void Handing::deliver(const Copy& copy, bool is_marked) {
+  RANPOOL_INVARIANT(context_, "a block is delivered at its ledger's cursor",
+                    ledger_.is_next(copy.id.block()));
+  RANPOOL_INVARIANT(context_, "a copy is handed over once",
+                    ledger_.listing(copy.id) == Ledger::Listing::kAbsent);
   // Only then can another run have sent the same block, which must be recognised however late it comes.
   const bool needs_digest =
       !is_marked || (copy.origin.is_resent && !context_.planted(PlantedBug::kNoOpenDigests));
@@ -89,7 +93,11 @@ void Handing::end(const Span& span, bool is_settled) {
 
 void Handing::tell(const protocol::Confirm& confirm, const Holders& holders) {
   for (const NodeId holder : holders) {
-    if (holder) servers_.to(holder, ledger_.site()).add(confirm);
+    if (!holder) continue;
+    RANPOOL_INVARIANT(context_, "a copy is freed only once its entry is synced",
+                      ledger_.listing(confirm.block) == Ledger::Listing::kSynced ||
+                          ledger_.is_below_floor(confirm.block.block()));
+    servers_.to(holder, ledger_.site()).add(confirm);
   }
 }
 

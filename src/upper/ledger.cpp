@@ -260,7 +260,7 @@ Calls::Number Ledger::call_of(const protocol::CopyId& copy) const {
 }
 
 Ledger::Match Ledger::match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const {
-  Match found{.may_repeat = copy.seq < place(copy.user).floor};
+  Match found{.may_repeat = is_below_floor(copy.block())};
   for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
     const Span& span = kept.line;
     if (!span.has(copy.seq)) return;
@@ -280,7 +280,7 @@ bool Ledger::is_accounted_for(const protocol::BlockId& block) const {
   for_each_span(block.user, block.seq, block.seq + 1, [&](const Keyed<Span>& kept) {
     is_counted |= kept.line.is_gap() && kept.line.is_marked && kept.line.has(block.seq);
   });
-  return is_counted || block.seq < place(block.user).floor;
+  return is_counted || is_below_floor(block);
 }
 
 std::optional<Ledger::Standing> Ledger::standing(UserId user, Generation generation) const {
@@ -295,6 +295,16 @@ std::optional<Ledger::Standing> Ledger::standing(UserId user, Generation generat
   });
   if (!its.is_listed) its.cursor = std::max(its.cursor, place(user).floor);
   return its.cursor < end ? std::optional(its) : std::nullopt;
+}
+
+bool Ledger::is_next(const protocol::BlockId& block) const {
+  std::optional<Seq> cursor;
+  const bool is_first = count_of(block.seq) == 0;
+  for_each_span(block.user, block.seq - (is_first ? 0 : 1), last_seq_of(block.seq),
+                [&](const Keyed<Span>& kept) {
+                  if (kept.line.moves_cursor()) cursor = std::max(cursor.value_or(0), kept.line.next);
+                });
+  return cursor ? *cursor == block.seq : is_first || block.seq <= place(block.user).floor;
 }
 
 std::vector<Generation> Ledger::open_generations(UserId user) const {

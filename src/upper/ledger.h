@@ -67,6 +67,8 @@ class Ledger {
   };
   Match match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const;
 
+  /// Its entry may then have been erased, to make room.
+  bool is_below_floor(const protocol::BlockId& block) const { return block.seq < place(block.user).floor; }
   /// Whether the number lies in a gap of acknowledged blocks, or below the floor.
   bool is_accounted_for(const protocol::BlockId& block) const;
 
@@ -77,6 +79,8 @@ class Ledger {
     bool is_listed = false;       ///< it has a span, and so is found again after a restart
   };
   std::optional<Standing> standing(UserId user, Generation generation) const;
+  /// Whether its user's cursor stands at the block. Unlike `standing`, it skips the digests below.
+  bool is_next(const protocol::BlockId& block) const;
   /// Those that are listed and have not ended.
   std::vector<Generation> open_generations(UserId user) const;
   /// The highest that the place's users may have been given.

@@ -367,6 +367,8 @@ void Places::follow_syncs() {
   handing_.follow_syncs([&](UserId user, Seq cursor) {
     Stream* stream = find({user, generation_of(cursor - 1)});
     if (stream == nullptr) return;
+    RANPOOL_INVARIANT(context_, "a user's synced cursor only follows its cursor",
+                      stream->safe() <= cursor && cursor <= stream->cursor());
     stream->on_safe(cursor);
     if (stream == claimed(user)) owe(user);
   });

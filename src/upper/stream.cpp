@@ -1,7 +1,5 @@
 #include "upper/stream.h"
 
-#include <cassert>
-
 namespace ranpool::upper {
 
 using node::Counter;
@@ -102,7 +100,8 @@ void Stream::set_origin(RunId origin) {
 }
 
 void Stream::deliver(const Copy& copy) {
-  assert(copy.id.seq == cursor_);
+  RANPOOL_INVARIANT(handing_.context(), "a block beyond the mark is delivered only in doubt",
+                    copy.id.seq < mark_ || is_in_doubt());
   set_origin(copy.origin.run);
   handing_.deliver(copy, is_marked(copy.id));
   ++cursor_;

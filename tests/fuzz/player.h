@@ -17,6 +17,8 @@ class Player {
         phy_(phy::make_phy(stage_.settings.phy)),
         fingerprint_(protocol::Context(stage_.settings, self_, host_, 4096, 0).fingerprint) {
     keep_busy(stage_, kRecordedSlots);
+    // A planted bug is there for this harness to find.
+    host_.has_invariants = !protocol::is_in_the_nodes(script.planted_bug);
     node_ = stage_.make(self_, host_);
     for (const Step& step : script.steps) {
       wait(step.wait(), step.flags);

@@ -79,6 +79,7 @@ class Host final : public node::Host, private history::Recorder {
   void step_clock(Nanos by) override { host_lead -= by; }
   Nanos host_clock_lead() const override { return host_lead; }
   bool prefault() const override { return false; }
+  bool checks_invariants() const override { return has_invariants; }
   history::Recorder& history() override { return *this; }
   node::Duty& duty(NodeId /*node*/) override { return duty_; }
   node::KnownMap& known_map() override { return known_map_; }
@@ -88,6 +89,7 @@ class Host final : public node::Host, private history::Recorder {
   int slowdown = 1;   ///< jobs say that they took this many times their table's time
   Nanos held_up = 0;  ///< in the present turn
   Nanos host_lead = 0;
+  bool has_invariants = true;  ///< as of the node's start
   node::Disk* its_disk = nullptr;
   node::FolderId folder = 0;
   std::vector<std::string> logged;

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "protocol/clock_check.h"
+#include "protocol/invariant.h"
 #include "rig/search/harm.h"
 #include "rig/search/timeline.h"
 #include "rig/sim/simulator.h"
@@ -212,6 +213,9 @@ std::optional<Failure> judge(const Scenario& scenario, Coverage& coverage) {
                                                                   : play(scenario, coverage);
   } catch (const InputError&) {
     throw;
+  } catch (const protocol::BrokenInvariant& broken) {
+    return Failure{Kind::kError, fmt::format("broke an invariant ({})", broken.rule), broken.what(),
+                   scenario};
   } catch (const std::exception& error) {
     return Failure{Kind::kError, error.what(), "", scenario};
   }

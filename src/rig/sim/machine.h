@@ -8,6 +8,7 @@
 #include "live/senders.h"
 #include "live/system.h"
 #include "node/node.h"
+#include "protocol/planted.h"
 #include "rig/application/modelled_ledgers.h"
 #include "rig/sim/lane.h"
 #include "rig/sim/map_client.h"
@@ -101,6 +102,10 @@ class Machine : public Actor, public Process, protected node::Host {
   Nanos host_clock_lead() const final { return host_offset_ - clock_offset(); }
   Nanos steady_lead() const final { return clock_ - now(); }
   bool prefault() const final { return false; }
+  // A planted bug is there for the checker to find.
+  bool checks_invariants() const final {
+    return !protocol::is_in_the_nodes(world_.scenario.settings.planted_bug);
+  }
   history::Recorder& history() final { return recorder_; }
   node::Duty& duty(NodeId node) final { return world_.map.duty(node); }
   node::KnownMap& known_map() final { return world_.map.known_map(); }

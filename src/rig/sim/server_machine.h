@@ -58,6 +58,7 @@ class ServerMachine final : public Machine {
     Nanos steady_lead() const override { return whole.steady_lead(); }
     Nanos host_clock_lead() const override { return whole.host_clock_lead(); }
     bool prefault() const override { return false; }
+    bool checks_invariants() const override { return whole.checks_invariants(); }
     history::Recorder& history() override { return whole.history(); }
     node::Counters& counters() override { return own_counters.own(); }
     node::Duty& duty(NodeId node) override { return whole.duty(node); }

@@ -165,6 +165,7 @@ void Dealer::deal(Table& table, int tier, std::int64_t bytes) {
     table.for_the_late = bytes / (count + 1);
     bytes -= table.for_the_late;
   }
+  RANPOOL_INVARIANT(context_, "a dealer gives out no more than it has", bytes >= 0);
   // What nobody wants goes back too, for late plans and for covering a partner.
   for (std::int64_t child = 0; child < count; ++child) {
     answer(table.children[child].id, table, tier, given[child] + bytes / count);

@@ -171,6 +171,7 @@ void UplinkAdmission::on_answer(const Request& request) {
   const auto [slot, attempt] = find_attempt(slots_, request.place.site, request.place.slot, request.index);
   if (attempt == nullptr) return;
   SlotAdmission& admission = slot->admission;
+  RANPOOL_INVARIANT(parts_.context, "admission answers a request once", admission.unanswered > 0);
   --admission.unanswered;
   admission.has_news = true;
   if (attempt->admission.state != State::kOpen) return;

@@ -115,6 +115,7 @@ void Downlink::on_answers(std::span<const Request> answers) {
     if (request.answer != Request::Answer::kGranted) parts_.context.count(Counter::downlink_shed);
     std::uint8_t& waited = slot->site->downlink_waited[request.index];
     waited = request.answer == Request::Answer::kGranted ? 0 : std::min<int>(waited + 1, UINT8_MAX);
+    RANPOOL_INVARIANT(parts_.context, "admission answers a request once", slot->unanswered > 0);
     if (--slot->unanswered == 0) encode(*slot);
   }
 }

@@ -231,6 +231,8 @@ Nanos Store::receipt_due(const HeldBlock& block) const {
 }
 
 void Store::acknowledge(HeldBlock& block) {
+  RANPOOL_INVARIANT(context_, "an ACK needs holders in two failure domains",
+                    is_paired(block) && context_.settings.apart(context_.self, block.partner));
   context_.host.history().record(
       history::Acknowledge{block.attempt.slot, block.id.user, block.id.seq, block.heard_from});
   block.ack = HeldBlock::Ack::kSent;
