@@ -1,5 +1,10 @@
 # A plug-in for OCUDU's build, which reads every folder under its plugins/. ranpool's own build leaves it out.
 # It was tested with OCUDU's commit 28e9092. See docs/ocudu.md.
+#
+# With it, OCUDU's gNB has its shared channels coded by the pool, which takes 70% off the gNB's own PHY. It is left
+# out since it needs OCUDU's sources, and a gNB that has it uses it only if RANPOOL_FOLDER is set. Turn it on to try a
+# real gNB on the pool, in stretched time. It has not held at true time, and so far the client costs the gNB's host
+# more than the PHY saves (journal/real-stack.md).
 
 cmake_minimum_required(VERSION 3.25)
 if(NOT TARGET ocudu_upper_phy)

@@ -7,9 +7,15 @@ Code that was built, measured and left out. The files here are not compiled.
 | `pool.sample_copy: resent`, `pool.hedge: always`, `pool.soft_state: soft_bits` | commit fe01d04 | [takeover](../takeover.md) |
 | `pool.network_core: true` | commit fe01d04 | [the live runtime](../live-runtime.md) |
 | `pool.tasks: block` | commit fe01d04 | [code-block parallelism](../code-block-parallelism.md) |
-| One core decides a host's contended requests in order | `ordered_excess.patch` | [admission without a lock](../trunk-admission.md) |
+| One core decides a host's contended requests in order | `ordered_excess.patch`, on commit 212568aa | [admission without a lock](../trunk-admission.md) |
 | Admission under one lock | commit 499b5e6 | the same |
+| memif's frames are fetched only at their start | `memif_starts.patch`, on commit 948093af | It saves the rig's servers [under 1 us a carrier-slot](../roofline.md), and was held back while a safety finding of the search was untraced |
+| A cheaper slot path | `slot_path.patch`, on commit 7232c5b6 | [speed work that did not land](../speed-left-out.md) |
+| A faster receiver | `faster_receiver.patch`, on commit 7232c5b6 | the same |
+| Admission for TDD | `tdd_admission.patch`, on commit 7232c5b6 | the same |
+| One core does a server's whole round | `whole_rounds.cpp`, which commit ccd084e1 replaced | [the turn](../the-turn.md) |
+| Paired minima in the decoder | `paired_minima.h`, written for commit 2f038773 | [cold caches](../cold-caches.md) |
+| Zigzag checks in the decoder | `zigzag_checks.h`, written for commit 80189d7a | [the decoder's schedule](../decoder-schedule.md) |
+| Small code blocks share a vector | `shared_vector.cpp`, written for commit 27aae5fe | [shared vectors](../decoder-shared-vectors.md) |
 
-`memif_starts.patch` saves the rig's servers [under 1 us a carrier-slot](../roofline.md), and applies to commit 948093af. It was held back while a safety finding of the search was untraced.
-
-`slot_path.patch`, `faster_receiver.patch` and `tdd_admission.patch` are [speed work that did not land](../speed-left-out.md). They apply to the commit "Prove by views, run on through clock steps, and infer nothing from sheets".
+Each patch passes `git apply --check` on its commit. Most do not apply to today's code.

@@ -17,6 +17,9 @@ struct Deployment {
   Inventory inventory;
   Nanos duration = kNever;  ///< of new traffic; a service has no end
   int shards = 0;  ///< as written, where 0 leaves `settings.shards` to follow the cores and the sites
+  /// With DPDK a carrier-slot costs the servers about 0.6 of what it does with UDP. It is off since it needs
+  /// its own build and a card to itself. Turn it on where cores are short (journal/transports.md and
+  /// udp-trains.md).
   Transport transport = Transport::kUdp;
   int vlan = 0;                     ///< 0 is untagged
   int priority = 0;                 ///< the tag's PCP under DPDK, and the DSCP under UDP

@@ -27,7 +27,9 @@ struct NodeOptions {
   std::filesystem::path folder;
   /// With it run all the sites that share its address.
   NodeId node;
-  /// Pin each thread to a CPU of the affinity set, and never sleep.
+  /// Pin each thread to a CPU of the affinity set, and never sleep, so that no packet waits for a wake-up. It
+  /// is off since each thread then takes a whole core. Turn it on where the node has cores of its own
+  /// (journal/live-runtime.md).
   bool polls = false;
   /// Started by `ranpool run`, which hands down memory, keys and sockets, and says when to start.
   bool supervised = false;

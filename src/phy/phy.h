@@ -71,7 +71,9 @@ struct Config {
   bool stop_at_first_failure = true;
   /// Of each carrier's uplink: 1, 2 or 4.
   int antennas = 1;
-  /// The radio unit combines its antennas, and sends one stream.
+  /// The radio unit combines its antennas, and sends one stream. With four antennas that takes 0.3 of the
+  /// link's bytes, and 0.65 of the PHY's time in the pool. It is off since a standard 7-2x unit cannot do it.
+  /// Turn it on if yours can and the link is short (journal/antennas.md).
   bool combine_at_radio = false;
 
   bool samples_carry_payload() const { return modelled || kind == Kind::kTunable; }

@@ -137,6 +137,8 @@ struct Simulation {
   Ends ends = Ends::kRig;
   bool bundles = true;
   bool shared_storage = true;  ///< of the applications, so that sites move between upper nodes
+  /// Server cores stall as those of a real host did. It is off so that only the protocol can make a slot
+  /// late. Turn it on to compare with a live run (journal/simulator.md).
   bool core_stalls = false;
   double slowdown = 1;      ///< the servers' cores take this many times as long
   int sized_for_cores = 0;  ///< if not 0, `slowdown` includes what `size` charges servers of this many cores
@@ -165,6 +167,9 @@ struct Scenario : config::Deployment {
   std::optional<double> time_scale = 1.0;  ///< empty means auto
 
   PlacementRule placement = PlacementRule::kByLoad;
+  /// Devices send a waveform, and the radio unit runs the real transforms. It is off since that costs the rig
+  /// 340 us for each slot, carrier and antenna. Turn it on to test the radio's side
+  /// (journal/one-receiver.md).
   bool time_samples = false;
   Propagation propagation;
   int harq_processes = 16;
