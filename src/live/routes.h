@@ -45,8 +45,6 @@ class Routes {
   const sockaddr_in& address(Destination destination) const { return addresses_[destination].native; }
   bool bundles(Destination destination) const { return addresses_[destination].bundles; }
   bool has_shards(Destination destination) const { return addresses_[destination].has_shards; }
-  /// Whether others may send bundles to this process.
-  bool gets_bundles() const { return gets_bundles_; }
   /// The longest packet, without its IP and UDP headers.
   std::size_t packet_bytes() const { return packet_bytes_; }
   int dscp() const { return dscp_; }

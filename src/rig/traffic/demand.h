@@ -7,9 +7,6 @@ namespace ranpool::rig {
 /// Once a carrier has this many slots of work waiting, new arrivals are not generated.
 inline constexpr int kMostSlotsWaiting = 100;
 
-/// More than the blocks of one carrier's slot can hold together: 256QAM with no coding at all.
-inline constexpr std::size_t kMostBlockBytes = phy::kMaxPrbs * 12 * 12;
-
 /// A block that waiting data has been cut into.
 struct NewBlock {
   UserId user = 0;

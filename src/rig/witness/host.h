@@ -48,7 +48,6 @@ class Host {
 
   NodeId id() const { return id_; }
   bool is_alive() const { return is_alive_; }
-  bool is_destroyed() const { return is_destroyed_; }
   /// In this life, it has learnt that another has its place.
   bool is_replaced() const { return is_alive_ && counter(node::Counter::replaced) > replaced_before_; }
   /// It is replaced, and a live process would now exit with status 4.
