@@ -221,12 +221,20 @@ bool Custody::on_recorded(const Recorded& recorded) {
   return true;
 }
 
+bool Custody::follow(const node::Envelope& envelope, const Tenure& tenure) {
+  if (!marks_.on_upper(envelope, tenure)) return false;
+  recaller_.set_upper(envelope.from);
+  return true;
+}
+
+void Custody::hear_upper(const node::Datagram& datagram) {
+  if (const std::optional<Tenure> tenure = tenure_in(datagram)) follow(datagram.envelope, *tenure);
+}
+
 bool Custody::from_upper(const node::Datagram& datagram) {
   const std::optional<Tenure> tenure = tenure_in(datagram);
   if (!tenure) return false;
-  // With no term it may be for the clock.
-  if (!marks_.on_upper(datagram.envelope, *tenure)) return tenure->term != 0;
-  recaller_.set_upper(datagram.envelope.from);
+  if (!follow(datagram.envelope, *tenure)) return tenure->term != 0;
   const Boot reader = protocol::reader_of(datagram.envelope.boot, tenure->term);
   std::optional<RunId> named;
   const bool good = fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {

@@ -38,6 +38,8 @@ class Custody {
   void report(Slot slot, protocol::Pair pair);
   Nanos on_time() { return recaller_.on_time(); }
 
+  /// For a datagram that is another part's to read. If it is the upper node's, it shows that that node lives.
+  void hear_upper(const node::Datagram& datagram);
   /// Whether the datagram was good.
   bool from_upper(const node::Datagram& datagram);
   /// The same for one message.
@@ -79,6 +81,8 @@ class Custody {
   bool may_go_on(const PlannedBlock& block, const KeptSamples::Block& kept);
   void yield_room(const PlannedBlock& block);
   bool on_decoded(const protocol::DecodedPart& part, Bytes bytes);
+  /// Returns whether the sender has this site.
+  bool follow(const node::Envelope& envelope, const protocol::Tenure& tenure);
   bool for_this_run(Boot upper, std::uint8_t type, Bytes payload);
   bool on_recorded(const protocol::Recorded& recorded);
 

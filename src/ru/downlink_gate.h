@@ -28,7 +28,7 @@ class DownlinkGate {
   /// Whether the message was good.
   bool on_bit_sequence(Gathering& slot, Bytes payload);
 
-  /// Whether it was the upper node's question of what has aired.
+  /// For the upper node's question of what has aired. Returns whether it was good.
   bool answer(const node::Datagram& datagram);
 
   Nanos on_time();

@@ -1,6 +1,7 @@
 #include "ru/radio_unit.h"
 
 #include "protocol/clock_check.h"
+#include "protocol/subject.h"
 #include "ru/downlink_gate.h"
 #include "ru/site_drain.h"
 #include "ru/uplink.h"
@@ -34,12 +35,7 @@ class RadioUnit final : public node::Node {
     context_.now = now;
     if (!context_.accepts(datagram)) return;
     if (!node::AirClock::is_set(now)) return static_cast<void>(clock_.on_datagram(datagram));
-    // It is only for counting, so nothing else is made of it.
-    if (gate_.answer(datagram)) return;
-    clock_.overhear(datagram);
-    const bool good =
-        context_.is_server(datagram.envelope.from) ? from_server(datagram) : custody_.from_upper(datagram);
-    if (!good && !clock_.on_datagram(datagram)) context_.count(node::Counter::bad_messages);
+    if (!route(datagram)) context_.count(node::Counter::bad_messages);
   }
 
   Nanos on_time(Nanos now) override {
@@ -75,6 +71,22 @@ class RadioUnit final : public node::Node {
     context_.host.log(true,
                       context_.self.name() +
                           " has other carriers now, which its program takes only at a start. Restart it");
+  }
+
+  /// These return whether the datagram was good.
+  bool route(const node::Datagram& datagram) {
+    switch (subject_of(datagram)) {
+      case Subject::kAired:
+        // It is only for counting, so nothing else is made of it.
+        return gate_.answer(datagram);
+      case Subject::kClock:
+        custody_.hear_upper(datagram);
+        return clock_.on_datagram(datagram);
+      default:
+        clock_.overhear(datagram);
+        return context_.is_server(datagram.envelope.from) ? from_server(datagram)
+                                                          : custody_.from_upper(datagram);
+    }
   }
 
   bool from_server(const node::Datagram& datagram) {

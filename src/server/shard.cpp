@@ -1,6 +1,7 @@
 #include "server/shard.h"
 
 #include "protocol/clock_check.h"
+#include "protocol/subject.h"
 #include "server/downlink/downlink.h"
 #include "server/storage/census.h"
 #include "server/storage/drain.h"
@@ -50,8 +51,7 @@ class Shard final : public node::Node {
       peers_.look();
       admission_.policy().on_arrival(datagram.envelope.from.index(), datagram.arrived,
                                      datagram.messages.size());
-      good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram) ||
-             recovery_.on_site_datagram(datagram);
+      good = from_site(datagram);
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
       admission_.policy().on_handed_in(datagram.arrived, datagram.messages.size());
       good = !relayer_.on_datagram(datagram) || from_upper(datagram);
@@ -117,6 +117,18 @@ class Shard final : public node::Node {
     uplink_.on_peer_change(peer, change);
 
     if (change != Peers::Change::kCleared) store_.on_peer_change(peer, change);
+  }
+
+  bool from_site(const node::Datagram& datagram) {
+    switch (subject_of(datagram)) {
+      case Subject::kClock:
+        return clock_.on_datagram(datagram);
+      case Subject::kRecovery:
+        clock_.overhear(datagram);
+        return recovery_.on_site_datagram(datagram);
+      default:
+        return uplink_.on_site_datagram(datagram);
+    }
   }
 
   bool from_server(const node::Datagram& datagram) {

@@ -18,7 +18,7 @@ class BlankSlots {
   /// For each slot that is handed in. `carriers` has a bit for each that the application gave blocks for,
   /// whether or not they were sent.
   void on_data(Slot slot, std::uint16_t carriers);
-  /// Whether it was the site's answer.
+  /// For the site's answer. Returns whether it was good.
   bool on_datagram(const node::Datagram& datagram);
   bool is_waiting() const { return !unanswered_.empty(); }
   /// Once a slot.

@@ -5,6 +5,7 @@
 #include "base/slot_ring.h"
 #include "node/carrier_counters.h"
 #include "protocol/clock_check.h"
+#include "protocol/subject.h"
 #include "upper/submission.h"
 #include "upper/submission_limit.h"
 #include "upper/succession.h"
@@ -278,11 +279,16 @@ class Endpoint final : public node::Node {
     const auto seat = seats_.find(from.index());
     SiteLink* site = find(from.index());
     if (site == nullptr && !may_have_had(from.index())) return false;
-    return (seat != seats_.end() && seat->second.blanks().on_datagram(datagram)) ||
-           (site != nullptr && site->on_datagram(datagram)) || clock_.on_datagram(datagram) ||
-           fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-             return type == Tenure::kType ? on_followed(payload, from.index()) : site == nullptr;
-           });
+    const Subject subject = subject_of(datagram);
+    if (subject == Subject::kClock) return clock_.on_datagram(datagram);
+    if (subject == Subject::kAired && seat != seats_.end())
+      return seat->second.blanks().on_datagram(datagram);
+    if (subject != Subject::kTenure && site != nullptr) return site->on_datagram(datagram);
+    // The site is another's now, or takes another for its own. Only its word on that is read.
+    clock_.overhear(datagram);
+    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      return type == Tenure::kType ? on_followed(payload, from.index()) : site == nullptr;
+    });
   }
 
   void submit_all(Slot slot) {

@@ -1,0 +1,36 @@
+#include "protocol/subject.h"
+
+#include "fronthaul/ecpri.h"
+#include "protocol/aired_messages.h"
+#include "protocol/recovery_messages.h"
+#include "protocol/tenure_messages.h"
+
+namespace ranpool::protocol {
+
+Subject subject_of(const node::Datagram& datagram) {
+  std::uint8_t first = Hello::kType;
+  fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes /*payload*/) {
+    first = type;
+    return false;
+  });
+  // Towards a site, RecordBytes and Tenure travel with the work.
+  const bool is_from_site = datagram.envelope.from.kind() == NodeKind::kSite;
+  switch (first) {
+    case Ping::kType:
+    case Pong::kType:
+      return Subject::kClock;
+    case AskAired::kType:
+    case Aired::kType:
+      return Subject::kAired;
+    case Recall::kType:
+    case RecordBytes::kType:
+    case RecordPart::kType:
+      return is_from_site ? Subject::kRecovery : Subject::kWork;
+    case Tenure::kType:
+      return is_from_site ? Subject::kTenure : Subject::kWork;
+    default:
+      return Subject::kWork;
+  }
+}
+
+}  // namespace ranpool::protocol
