@@ -54,7 +54,7 @@ std::size_t Handover::ask(const HeldBlock& block, BlockProgress& progress, int s
     asked = server;
     // Its partner has most likely got the bytes.
     if (!first_try || server != block.partner) {
-      Store::write_copy(block, peers_.to(server));
+      Pairing::write_copy(block, peers_.to(server));
       sent += block.bytes.size();
     }
     peers_.to(server).add(protocol::Question{block.id, round_});

@@ -28,4 +28,7 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
   Nanos relay_due = 0;
 };
 
+/// About what a held block takes of memory.
+constexpr std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(HeldBlock) + 128; }
+
 }  // namespace ranpool::server
