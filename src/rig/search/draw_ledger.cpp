@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "rig/search/draw.h"
+#include "rig/search/story_draw.h"
 
 namespace ranpool::rig::search {
 namespace {
@@ -11,10 +12,9 @@ using Then = Event::Then;
 constexpr std::uint64_t kMovesLabel = 0x6D6F7665;
 
 /// Tells stories, one after another or on top of each other, in which a node runs twice or goes back in time.
-class LedgerDraw {
+class LedgerDraw : StoryDraw {
  public:
-  LedgerDraw(Scenario& scenario, Dice& dice)
-      : scenario_(scenario), settings_(scenario.settings), events_(scenario.events), dice_(dice) {}
+  using StoryDraw::StoryDraw;
 
   void draw() {
     at_ = between(millis(3), millis(25));
@@ -36,14 +36,8 @@ class LedgerDraw {
   }
 
  private:
-  Nanos between(Nanos from, Nanos to) {
-    return micros(dice_.between(from / 1000, std::max(from, to) / 1000));
-  }
-  Nanos moment() { return dice_.span(micros(10), millis(4)); }
-  Nanos downtime() { return dice_.span(millis(1), millis(40)); }
   /// Often longer than the upper node waits for a silent server.
   Nanos outage() { return dice_.chance(0.5) ? downtime() : between(millis(100), millis(160)); }
-  NodeId server() { return NodeId::server(dice_.below(settings_.servers)); }
   std::vector<NodeId> some_servers(double share) {
     std::vector<NodeId> servers;
     for (int index = 0; index < settings_.servers; ++index) {
@@ -180,14 +174,6 @@ class LedgerDraw {
     if (dice_.chance(0.4)) strike(site_, between(start, at_), downtime());
     if (dice_.chance(0.3)) restore(dice_.pick({site_, upper_}));
   }
-
-  Scenario& scenario_;
-  const protocol::Settings& settings_;
-  std::vector<Event>& events_;
-  Dice& dice_;
-  Nanos at_ = 0;
-  NodeId site_;  ///< of the present story
-  NodeId upper_ = NodeId::upper(0);
 };
 
 }  // namespace

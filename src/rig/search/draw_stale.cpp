@@ -2,6 +2,7 @@
 
 #include "protocol/placement.h"
 #include "rig/search/draw.h"
+#include "rig/search/story_draw.h"
 
 namespace ranpool::rig::search {
 namespace {
@@ -11,10 +12,9 @@ using Change = Event::Change;
 
 /// Tells stories, one after another or on top of each other, in which a node acts on what was once true.
 /// Any step of one may be left out or hit another node.
-class StaleDraw {
+class StaleDraw : StoryDraw {
  public:
-  StaleDraw(Scenario& scenario, Dice& dice)
-      : scenario_(scenario), settings_(scenario.settings), events_(scenario.events), dice_(dice) {}
+  using StoryDraw::StoryDraw;
 
   void draw() {
     at_ = dice_.chance(0.15) ? between(0, millis(10)) : between(millis(10), millis(40));
@@ -34,12 +34,6 @@ class StaleDraw {
   }
 
  private:
-  Nanos between(Nanos from, Nanos to) {
-    return micros(dice_.between(from / 1000, std::max(from, to) / 1000));
-  }
-  Nanos moment() { return dice_.span(micros(10), millis(4)); }
-  Nanos downtime() { return dice_.span(millis(1), millis(40)); }
-  NodeId server() { return NodeId::server(dice_.below(settings_.servers)); }
   NodeId any_node() { return dice_.pick({server(), site_, upper_}); }
   std::vector<NodeId> all_servers() const {
     std::vector<NodeId> servers(settings_.servers);
@@ -273,14 +267,6 @@ class StaleDraw {
     for (int left = dice_.pick({1, 1, 2}); left > 0; --left)
       replay(dice_.chance(0.7) ? age : dice_.span(millis(1), at_), down + moment(), at_ + moment());
   }
-
-  Scenario& scenario_;
-  const protocol::Settings& settings_;
-  std::vector<Event>& events_;
-  Dice& dice_;
-  Nanos at_ = 0;
-  NodeId site_;  ///< of the present story
-  NodeId upper_;
 };
 
 /// These schedules are long, and what they look for needs servers to spare but little traffic.
