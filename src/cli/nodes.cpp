@@ -8,8 +8,8 @@
 #include "daemon/preflight.h"
 #include "rig/launch/configure.h"
 #include "rig/launch/deployment.h"
-#include "rig/launch/released_state.h"
 #include "rig/launch/rig_node.h"
+#include "rig/released/state.h"
 
 namespace ranpool::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "history/events.h"
-#include "rig/check/released_symbols.h"
+#include "rig/released/symbols.h"
 
 namespace ranpool::rig {
 

@@ -9,14 +9,14 @@
 #include "daemon/preflight.h"
 #include "rig/air/air.h"
 #include "rig/application/application.h"
-#include "rig/application/released_cursors.h"
 #include "rig/assembly/assembly.h"
 #include "rig/check/facts_json.h"
 #include "rig/launch/deployment.h"
-#include "rig/launch/released_state.h"
 #include "rig/launch/run_memory.h"
 #include "rig/launch/shared_ledgers.h"
 #include "rig/launch/wire_attachment.h"
+#include "rig/released/cursors.h"
+#include "rig/released/state.h"
 #include "rig/switch/switch.h"
 
 namespace ranpool::rig {

@@ -1,4 +1,4 @@
-#include "rig/launch/released_state.h"
+#include "rig/released/state.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

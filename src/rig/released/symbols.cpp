@@ -1,4 +1,4 @@
-#include "rig/check/released_symbols.h"
+#include "rig/released/symbols.h"
 
 #include <cstring>
 

@@ -1,4 +1,4 @@
-#include "rig/application/released_cursors.h"
+#include "rig/released/cursors.h"
 
 #include <fmt/format.h>
 
