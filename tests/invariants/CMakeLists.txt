@@ -1,0 +1,1 @@
+ranpool_test(invariants ONE_THREAD ranpool::stage ranpool::planted)
