@@ -10,7 +10,8 @@ namespace ranpool::live {
 class Idler {
  public:
   /// A wake-up costs more than the work that one packet brings, and so does waking a sleeper cost the sender.
-  /// While there is traffic, a thread naps this long without watching its port, and then takes all that came.
+  /// While work comes faster than this, a thread naps this long without watching its port, and then takes all
+  /// that came. In thinner traffic a nap would find nothing, and only add a wake-up.
   static constexpr Nanos kNap = micros(30);
 
   /// `wait` is as Port::wait.
@@ -26,6 +27,7 @@ class Idler {
   std::function<void(WallNanos)> wait_;
   bool polls_;
   bool worked_ = false;
+  int short_waits_ = 0;  ///< in a row, each ended by work before a nap would have
 };
 
 }  // namespace ranpool::live
