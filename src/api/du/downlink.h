@@ -27,8 +27,9 @@ class Downlink {
   /// As upper::Sender::downlink and fapi::Site::transmit.
   std::span<const upper::DownlinkBlock> submit(CarrierId carrier, Slot tick);
   void on_encoded(CarrierId carrier, Slot tick, std::span<const fapi::PdschPdu> pdus);
-  /// As OpenPdus::take.
-  Nanos take(Nanos now, std::vector<PdschResult>& answers) { return open_.take(now, answers); }
+  /// These two are as OpenPdus's.
+  Nanos next_answer() const { return open_.next_answer(); }
+  void take(Nanos now, std::vector<PdschResult>& answers) { open_.take(now, answers); }
 
  private:
   const Layout& layout_;

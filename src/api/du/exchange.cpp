@@ -45,13 +45,18 @@ void Exchange::pdsch(const PdschPdu& pdu, const std::uint8_t* block) {
   change([&] { downlink_.add(copy, now()); });
 }
 
+Nanos Exchange::next_answer() const {
+  return is_closed_ || untold_failure_ ? kLongAgo : std::min(uplink_.next_answer(), downlink_.next_answer());
+}
+
 Nanos Exchange::answer(Listener& listener) {
   std::unique_lock lock(mutex_);
   has_news_ = false;
   const bool is_closed = is_closed_;
   const Nanos time = is_closed ? kNever : now();
-  const Nanos next =
-      std::min({uplink_.take(time, puschs_), downlink_.take(time, pdschs_), time + kLongestSleep});
+  uplink_.take(time, puschs_);
+  downlink_.take(time, pdschs_);
+  const Nanos next = next_look_ = std::min({uplink_.next_answer(), downlink_.next_answer(), time + kLongestSleep});
   const std::optional<std::string> failure = std::exchange(untold_failure_, std::nullopt);
   lock.unlock();
   // The listener may hand in more.
@@ -96,12 +101,14 @@ void Exchange::credit_indication(Slot /*slot*/, const fapi::Credit& credit) {
 }
 
 std::span<const fapi::PuschPdu> Exchange::ul_tti_request(Slot slot, fapi::Ues& ues) {
-  return change([&] {
+  std::span<const fapi::PuschPdu> pdus;
+  change([&] {
     const UserId count = layout_.settings.users_per_site();
     UserId ready = 0;
     while (!has_places_ && ues.may_start(layout_.site * count + ready)) has_places_ = ++ready == count;
-    return uplink_.plan(slot, ues);
+    pdus = uplink_.plan(slot, ues);
   });
+  return pdus;
 }
 
 void Exchange::crc_indication(Slot slot, const fapi::PuschPdu& pdu, fapi::TbCrcStatus status) {
@@ -147,7 +154,9 @@ void Exchange::transmit(CarrierId carrier, Slot slot, std::span<const fapi::Pdsc
 }
 
 std::span<const upper::DownlinkBlock> Exchange::downlink(CarrierId carrier, Slot slot) {
-  return change([&] { return downlink_.submit(carrier, slot); });
+  std::span<const upper::DownlinkBlock> blocks;
+  change([&] { blocks = downlink_.submit(carrier, slot); });
+  return blocks;
 }
 
 }  // namespace ranpool::du

@@ -54,13 +54,19 @@ class Exchange final : public fapi::Site, public upper::Sender {
   bool uses_special_slots() const override { return true; }
 
  private:
-  /// Under the lock. The answering thread then looks again.
+  /// Under the lock. Most changes bring no answer forward, and leave the answering thread asleep.
   template <typename Change>
-  auto change(Change&& step) {
-    const std::lock_guard lock(mutex_);
-    if (!std::exchange(has_news_, true)) news_.notify_one();
-    return step();
+  void change(Change&& step) {
+    std::unique_lock lock(mutex_);
+    step();
+    if (has_news_ || next_answer() >= std::max(next_look_, now())) return;
+    has_news_ = true;
+    // Or it would wake only to wait for the lock.
+    lock.unlock();
+    news_.notify_one();
   }
+  /// Under the lock.
+  Nanos next_answer() const;
   std::shared_ptr<Uplink::Transmission> find(Slot slot, UserId ue);
 
   const Layout& layout_;
@@ -76,6 +82,7 @@ class Exchange final : public fapi::Site, public upper::Sender {
   Downlink downlink_;
   fapi::Credit credit_;
   bool has_places_ = false;  ///< the last life's UEs have left them
+  Nanos next_look_ = kNever;  ///< of the answering thread, without news
   bool has_news_ = false;
   bool has_failed_ = false;
   bool is_closed_ = false;

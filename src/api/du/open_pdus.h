@@ -16,6 +16,8 @@ struct OpenPdu {
   Nanos due = kLongAgo;
   bool is_settled = false;
 
+  /// Of its answer, if nothing more is heard.
+  Nanos time() const { return is_settled ? earliest : due; }
   /// The first call stands. So kLate is tried first, since no other answer may come out of order.
   void settle(Status status, std::string_view reason = {}) {
     if (std::exchange(is_settled, true)) return;
@@ -70,24 +72,27 @@ class OpenPdus {
     }
   }
 
-  /// Moves out the answers that may be given now. Returns when there is another, if nothing is heard.
-  template <typename Result>
-  Nanos take(Nanos now, std::vector<Result>& answers) {
+  /// When there is an answer to give, if nothing is heard.
+  Nanos next_answer() const {
     Nanos next = kNever;
+    for (const auto& cell : by_cell_) {
+      if (!cell.empty()) next = std::min(next, cell.begin()->second->time());
+    }
+    return next;
+  }
+
+  /// Moves out the answers that may be given now.
+  template <typename Result>
+  void take(Nanos now, std::vector<Result>& answers) {
     for (std::size_t index = 0; index < by_cell_.size(); ++index) {
       auto& cell = by_cell_[index];
-      for (auto at = cell.begin(); at != cell.end(); at = cell.erase(at)) {
+      for (auto at = cell.begin(); at != cell.end() && at->second->time() <= now; at = cell.erase(at)) {
         Open& open = *at->second;
-        if (const Nanos when = open.is_settled ? open.earliest : open.due; now < when) {
-          next = std::min(next, when);
-          break;
-        }
         open.is_settled = true;
         answered_[index] = std::max(answered_[index], at->first);
         answers.push_back(std::move(open.result));
       }
     }
-    return next;
   }
 
  private:

@@ -29,8 +29,9 @@ class Uplink {
   std::shared_ptr<Transmission> find(const Pdu& pdu) const;
   /// Null unless it is the place's latest.
   std::shared_ptr<Transmission> find(Slot tick, UserId place);
-  /// As OpenPdus::take.
-  Nanos take(Nanos now, std::vector<PuschResult>& answers) { return open_.take(now, answers); }
+  /// These two are as OpenPdus's.
+  Nanos next_answer() const { return open_.next_answer(); }
+  void take(Nanos now, std::vector<PuschResult>& answers) { open_.take(now, answers); }
   /// The DU will send nothing again, so no stop need wait for it.
   void end_harq() { lifetime_ = kLongAgo; }
 
