@@ -90,7 +90,7 @@ DurableApplication::DurableApplication(const std::filesystem::path& folder, Rece
                                        const DurableOptions& options)
     : sender_(sender_in(options)), take_at_once_(options.take_at_once) {
   Log::prepare(folder);
-  logs_ = durable::one_log(std::filesystem::absolute(folder), receiver, options.checkpoint_bytes);
+  logs_ = durable::one_log(std::filesystem::absolute(folder), receiver, options);
 }
 
 DurableApplication::DurableApplication(const std::filesystem::path& folder, Receivers receivers,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -49,6 +50,9 @@ struct DurableOptions {
   /// For a program that passes blocks on and cannot wait for a disk. It gets each kDeliver block at once, on
   /// the pool's thread, and maybe again after a crash. No record then has bytes.
   std::function<void(const upper::Block&)> take_at_once = {};
+  /// The least time from the start of one sync to that of the next. A few milliseconds save CPU time and disk
+  /// writes. The pool then holds each block, and the receiver waits for it, up to that much longer.
+  std::chrono::nanoseconds sync_interval{};
 };
 
 /// Makes the receiver of one site, each time that this node takes the site. It and each receiver are called

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cstring>
+#include <thread>
 #include <utility>
 
 #include "durable/log.h"
@@ -197,6 +198,7 @@ void LogWriter::serve(Open& open) {
     const std::uint64_t calls = waiting_calls_;
     is_last = is_finishing_;
     lock.unlock();
+    const auto next_sync = std::chrono::steady_clock::now() + sync_interval_;
     batch.empty() ? open.log.check_claim() : open.log.append(batch);
     lock.lock();
     synced_calls_ = calls;
@@ -204,6 +206,8 @@ void LogWriter::serve(Open& open) {
     batch.for_each([&](Bytes body) { open.ledgers.play(body, open.receiver); });
     if (is_last || open.log.appended() > checkpoint_bytes_)
       open.ledgers.save(open.log, open.receiver.checkpoint());
+    // Not on `wake_`, which each slot's calls would end.
+    if (!is_last) std::this_thread::sleep_until(next_sync);
   }
 }
 

@@ -36,8 +36,8 @@ class LogWriter {
   static void begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries,
                         Bytes checkpoint);
 
-  LogWriter(std::filesystem::path folder, std::size_t checkpoint_bytes)
-      : folder_(std::move(folder)), checkpoint_bytes_(checkpoint_bytes) {}
+  LogWriter(std::filesystem::path folder, std::size_t checkpoint_bytes, std::chrono::nanoseconds sync_interval = {})
+      : folder_(std::move(folder)), checkpoint_bytes_(checkpoint_bytes), sync_interval_(sync_interval) {}
 
   /// The log's thread. It waits for `claim`, and returns after `finish`, `abandon` or a failure.
   void run(const std::function<Receiver&()>& receiver);
@@ -61,6 +61,7 @@ class LogWriter {
 
   const std::filesystem::path folder_;
   const std::size_t checkpoint_bytes_;
+  const std::chrono::nanoseconds sync_interval_;
   // The pool's thread has these two to itself.
   Batch of_slot_;
   std::uint64_t calls_ = 0;

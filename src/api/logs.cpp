@@ -18,8 +18,8 @@ std::filesystem::path folder_of(const std::filesystem::path& folder, int site) {
 
 class OneLog final : public Logs {
  public:
-  OneLog(std::filesystem::path folder, Receiver& receiver, std::size_t checkpoint_bytes)
-      : writer_(std::move(folder), checkpoint_bytes),
+  OneLog(std::filesystem::path folder, Receiver& receiver, const DurableOptions& options)
+      : writer_(std::move(folder), options.checkpoint_bytes, options.sync_interval),
         thread_([this, &receiver] { writer_.run([&]() -> Receiver& { return receiver; }); }) {}
   ~OneLog() override { writer_.abandon(); }
 
@@ -162,8 +162,8 @@ class SiteLogs final : public Logs {
 }  // namespace
 
 std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver,
-                              std::size_t checkpoint_bytes) {
-  return std::make_unique<OneLog>(std::move(folder), receiver, checkpoint_bytes);
+                              const DurableOptions& options) {
+  return std::make_unique<OneLog>(std::move(folder), receiver, options);
 }
 
 std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers,

@@ -15,6 +15,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// No answer waits for the ledger. A server waits three times as long before it releases a block again.
+constexpr Time kSyncInterval(millis(4));
+
 protocol::Settings settings_in(const fs::path& folder) {
   config::Deployment deployment = config::read_deployment(folder);
   daemon::take_applied(deployment, folder);
@@ -68,7 +71,8 @@ struct Client::Parts {
                     receiver,
                     {.sender = &exchange,
                      .checkpoint_bytes = SharedOptions{}.checkpoint_bytes,
-                     .take_at_once = [this](const upper::Block& block) { exchange.on_block(block); }}),
+                     .take_at_once = [this](const upper::Block& block) { exchange.on_block(block); },
+.sync_interval = std::chrono::duration_cast<Time>(kSyncInterval * time_scale)}),
         upper(start_node(options, NodeId::upper(options.site), exchange,
                          [this](const AttachOptions& attach) {
                            pool.run_upper(layout.site, application, attach);
