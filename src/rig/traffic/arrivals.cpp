@@ -117,7 +117,7 @@ double Arrivals::gap(double rate) {
 Arrivals::Arrival Arrivals::next_small() {
   next_small_ += gap(model_.small_rate_);
   const int user = model_.users_(random_);
-  return {user, 1 + static_cast<int>(random_() % kWidestSmall), true};
+  return {user, static_cast<std::uint16_t>(1 + random_() % kWidestSmall), true};
 }
 
 void Arrivals::next_burst() {

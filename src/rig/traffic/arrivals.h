@@ -60,7 +60,7 @@ class Arrivals {
  public:
   struct Arrival {
     int user;  ///< within the carrier
-    int prbs;
+    std::uint16_t prbs;
     bool small;
   };
 

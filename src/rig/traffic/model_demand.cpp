@@ -1,5 +1,7 @@
 #include "rig/traffic/model_demand.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "protocol/block_limit.h"
 
 namespace ranpool::rig {
@@ -34,11 +36,23 @@ ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, co
   std::ranges::stable_sort(queue_, {}, [&](int user) { return backlogs[user].oldest; });
 }
 
+ModelDemand::Adapted& ModelDemand::adapted(int user, int prbs) {
+  return adapted_[user % kUsersRemembered * kWidthsRemembered + std::min<std::size_t>(prbs - 1, kWidthsRemembered - 1)];
+}
+
 void ModelDemand::advance(Slot slot) {
   if (slot - arrivals_.slot() > kLongestAbsence) arrivals_.skip_to(slot);
   while (arrivals_.slot() <= slot) {
     if (arrivals_.slot() < slot && waiting_prbs_ >= most_waiting_prbs_) arrivals_.skip_to(slot);
-    arrivals_.step([this, now = arrivals_.slot()](const Arrivals::Arrival& arrival) { add(arrival, now); });
+    // Many carriers' users do not fit in the cache, so those of a slot are fetched together.
+    boost::container::small_vector<Arrivals::Arrival, phy::kMaxPrbs> fresh;
+    const Slot now = arrivals_.slot();
+    arrivals_.step([&](const Arrivals::Arrival& arrival) {
+      __builtin_prefetch(&backlogs_[arrival.user]);
+      __builtin_prefetch(&adapted(arrival.user, arrival.prbs));
+      fresh.push_back(arrival);
+    });
+    for (const Arrivals::Arrival& arrival : fresh) add(arrival, now);
   }
 }
 
@@ -85,8 +99,7 @@ void ModelDemand::place(int user, Grid& grid) {
   const double snr_db = channel_.mean_snr_db(first_user_ + user);
   std::uint8_t& layers = layers_[user];
   if (layers == 0) layers = static_cast<std::uint8_t>(adaptation_.choose_layers(snr_db));
-  Adapted& known = adapted_[user % kUsersRemembered * kWidthsRemembered +
-                            std::min<std::size_t>(taken - 1, kWidthsRemembered - 1)];
+  Adapted& known = adapted(user, taken);
   if (known.user != user || known.prbs != taken)
     known = {user, taken, adaptation_.search(snr_db, taken, layers)};
   const int mcs = known.choice.draw(random_);

@@ -39,6 +39,7 @@ class ModelDemand {
     LinkAdaptation::Choice choice;
   };
 
+  Adapted& adapted(int user, int prbs);
   void add(const Arrivals::Arrival& arrival, Slot slot);
   void place(int user, Grid& grid);
 
