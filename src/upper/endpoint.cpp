@@ -222,6 +222,11 @@ class Endpoint final : public node::Node {
   }
 
   bool on_relays(NodeId server, Bytes payload) {
+    for_each_entry<Relay>(payload, [&](const Relay& relay, Bytes /*block*/) {
+      if (const SiteLink* site = find(context_.settings.site_of_user(relay.block.user)))
+        site->prefetch(relay.block.user);
+      return true;
+    });
     return for_each_entry<Relay>(payload, [&](const Relay& relay, Bytes block) {
       const int index = context_.settings.site_of_user(relay.block.user);
       SiteLink* site = find(index);

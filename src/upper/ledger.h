@@ -4,11 +4,17 @@
 #include <map>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/messages.h"
 #include "upper/calls.h"
 #include "upper/lines.h"
 
 namespace ranpool::upper {
+
+/// Wherever in a cache line it starts.
+void prefetch_object(const auto& object) {
+  prefetch(&object, sizeof object + reinterpret_cast<std::uintptr_t>(&object) % 64);
+}
 
 /// One site's ledger, as the application has it or is about to. Every change goes to the application at once,
 /// and any prefix of the changes is a ledger that can be started from.
@@ -50,6 +56,10 @@ class Ledger {
   /// once.
   Entry add(const Span& span);
   void note(const Span& span) { calls_.application().note(add(span), context_.now); }
+  /// As Places::prefetch.
+  void prefetch(UserId user) const {
+    if (const auto& ranges = place(user).ranges; !ranges.empty()) prefetch_object(ranges.back());
+  }
   /// Once a slot.
   void follow_syncs();
 

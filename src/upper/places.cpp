@@ -364,14 +364,17 @@ void Places::owe(UserId user) {
 }
 
 void Places::follow_syncs() {
-  handing_.follow_syncs([&](UserId user, Seq cursor) {
+  synced_.clear();
+  handing_.follow_syncs([&](UserId user, Seq cursor) { synced_.push_back({user, cursor}); });
+  for (const auto& [user, cursor] : synced_) prefetch(user);
+  for (const auto& [user, cursor] : synced_) {
     Stream* stream = find({user, generation_of(cursor - 1)});
-    if (stream == nullptr) return;
+    if (stream == nullptr) continue;
     RANPOOL_INVARIANT(context_, "a user's synced cursor only follows its cursor",
                       stream->safe() <= cursor && cursor <= stream->cursor());
     stream->on_safe(cursor);
     if (stream == claimed(user)) owe(user);
-  });
+  }
 }
 
 void Places::disown_rivalled(Slot heard) {

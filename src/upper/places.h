@@ -16,6 +16,16 @@ class Places {
   Places(protocol::Context& context, Calls& calls, Ledger& ledger, Handing& handing, const Boots& boots,
          Census& census);
 
+  /// The users of many sites do not fit in the cache, and one takes four misses in a row. Those of several
+  /// users overlap if this is called for each before any is dealt with.
+  void prefetch(UserId user) const {
+    if (!ledger_.has_place(user)) return;
+    const Place& its = places_[user - ledger_.first_user()];
+    prefetch_object(its);
+    ledger_.prefetch(user);
+    if (!its.streams.empty()) prefetch_object(*its.streams.begin());
+  }
+
   /// What a holder of the copy is to be told, if anything.
   enum class Reply : std::uint8_t { kNothing, kConfirm, kLacking, kBadBlock };
   /// Without its bytes, it is a reminder.
@@ -123,6 +133,7 @@ class Places {
   std::map<UserId, Slot>
       rivalled_;  ///< since when another run's copy has waited among a claimed user's new numbers
   std::vector<UserId> owed_;
+  std::vector<protocol::BlockId> synced_;  ///< the cursors of this slot's sync
   std::vector<Lagging> lagging_;
 };
 

@@ -109,6 +109,7 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
   const auto has_own_block = [&](const auto& said) { return is_own(said.block); };
   switch (type) {
     case Mark::kType:
+      for_each_entry<Mark>(payload, [&](const Mark& mark) { prefetch(mark.block.user); });
       return each.operator()<Mark>(has_own_block, [&](const Mark& mark) {
         places_.on_mark({mark.block, run()}, outbox_);
       });

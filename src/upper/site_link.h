@@ -46,6 +46,8 @@ class SiteLink {
   void grow() { ledger_.grow(); }
   void follow_store();
   void tick(std::int64_t& questions);
+  /// As Places::prefetch.
+  void prefetch(UserId user) const { places_.prefetch(user); }
 
  private:
   /// Of the datagram that is being read.
