@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <pthread.h>
 
 #include <future>
 #include <thread>
@@ -40,6 +41,8 @@ std::jthread start_node(const Options& options, NodeId node, Exchange& exchange,
   std::promise<void> start;
   std::future<void> started = start.get_future();
   std::jthread thread([=, &exchange, start = std::move(start)](const std::stop_token& stop) mutable {
+    // So that top and perf tell the client's threads from the DU's.
+    pthread_setname_np(pthread_self(), ("ranpool-" + node.kind_name()).c_str());
     bool has_started = false;
     AttachOptions attach{stop, options.poll, options.keys, options.state};
     // A node that polls takes the first of its CPUs, so only one of the two can.
@@ -94,7 +97,7 @@ struct Client::Parts {
 };
 
 Client::Client(const Options& options, Listener& listener) : parts_(std::make_unique<Parts>(options)) {
-  parts_->answers = std::jthread([this, &listener] { parts_->exchange.answer_until_closed(listener); });
+  parts_->answers = std::jthread([this, &listener] { pthread_setname_np(pthread_self(), "ranpool-answers"); parts_->exchange.answer_until_closed(listener); });
 }
 
 // The site needs its upper node to leave cleanly, and the listener may call the client to the last.
