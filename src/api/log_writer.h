@@ -36,7 +36,8 @@ class LogWriter {
   static void begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries,
                         Bytes checkpoint);
 
-  LogWriter(std::filesystem::path folder, std::size_t checkpoint_bytes, std::chrono::nanoseconds sync_interval = {})
+  LogWriter(std::filesystem::path folder, std::size_t checkpoint_bytes,
+            std::chrono::nanoseconds sync_interval = {})
       : folder_(std::move(folder)), checkpoint_bytes_(checkpoint_bytes), sync_interval_(sync_interval) {}
 
   /// The log's thread. It waits for `claim`, and returns after `finish`, `abandon` or a failure.

@@ -22,7 +22,8 @@ class Logs {
 };
 
 /// For all of one node's sites.
-std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver, const DurableOptions& options);
+std::unique_ptr<Logs> one_log(std::filesystem::path folder, Receiver& receiver,
+                              const DurableOptions& options);
 /// One for each site, in a folder of its own, which any node may claim.
 std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receivers,
                                 std::size_t checkpoint_bytes);

@@ -13,7 +13,8 @@ void expand(const ShortPdsch& form, CarrierId carrier, int numerology, Slot slot
   pdu.dmrs_ports = {0, 1, 2, 3};
   pdu.ref_point_crb = 0;
   pdu.reserved.clear();
-  static constexpr std::array kByLayers = {port_for_each_layer(1), port_for_each_layer(2), port_for_each_layer(3), port_for_each_layer(4)};
+  static constexpr std::array kByLayers = {port_for_each_layer(1), port_for_each_layer(2),
+                                           port_for_each_layer(3), port_for_each_layer(4)};
   pdsch.precoding = kByLayers[form.layers - 1];
 }
 

@@ -75,7 +75,7 @@ struct Client::Parts {
                     {.sender = &exchange,
                      .checkpoint_bytes = SharedOptions{}.checkpoint_bytes,
                      .take_at_once = [this](const upper::Block& block) { exchange.on_block(block); },
-.sync_interval = std::chrono::duration_cast<Time>(kSyncInterval * time_scale)}),
+                     .sync_interval = std::chrono::duration_cast<Time>(kSyncInterval * time_scale)}),
         upper(start_node(options, NodeId::upper(options.site), exchange,
                          [this](const AttachOptions& attach) {
                            pool.run_upper(layout.site, application, attach);
@@ -97,7 +97,10 @@ struct Client::Parts {
 };
 
 Client::Client(const Options& options, Listener& listener) : parts_(std::make_unique<Parts>(options)) {
-  parts_->answers = std::jthread([this, &listener] { pthread_setname_np(pthread_self(), "ranpool-answers"); parts_->exchange.answer_until_closed(listener); });
+  parts_->answers = std::jthread([this, &listener] {
+    pthread_setname_np(pthread_self(), "ranpool-answers");
+    parts_->exchange.answer_until_closed(listener);
+  });
 }
 
 // The site needs its upper node to leave cleanly, and the listener may call the client to the last.

@@ -56,7 +56,8 @@ Nanos Exchange::answer(Listener& listener) {
   const Nanos time = is_closed ? kNever : now();
   uplink_.take(time, puschs_);
   downlink_.take(time, pdschs_);
-  const Nanos next = next_look_ = std::min({uplink_.next_answer(), downlink_.next_answer(), time + kLongestSleep});
+  const Nanos next = next_look_ =
+      std::min({uplink_.next_answer(), downlink_.next_answer(), time + kLongestSleep});
   const std::optional<std::string> failure = std::exchange(untold_failure_, std::nullopt);
   lock.unlock();
   // The listener may hand in more.

@@ -81,7 +81,7 @@ class Exchange final : public fapi::Site, public upper::Sender {
   Uplink uplink_;
   Downlink downlink_;
   fapi::Credit credit_;
-  bool has_places_ = false;  ///< the last life's UEs have left them
+  bool has_places_ = false;   ///< the last life's UEs have left them
   Nanos next_look_ = kNever;  ///< of the answering thread, without news
   bool has_news_ = false;
   bool has_failed_ = false;

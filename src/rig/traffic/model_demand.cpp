@@ -37,7 +37,8 @@ ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, co
 }
 
 ModelDemand::Adapted& ModelDemand::adapted(int user, int prbs) {
-  return adapted_[user % kUsersRemembered * kWidthsRemembered + std::min<std::size_t>(prbs - 1, kWidthsRemembered - 1)];
+  return adapted_[user % kUsersRemembered * kWidthsRemembered +
+                  std::min<std::size_t>(prbs - 1, kWidthsRemembered - 1)];
 }
 
 void ModelDemand::advance(Slot slot) {
