@@ -141,6 +141,21 @@ TEST_F(Durable, ReplaysWhatCameAfterTheLastCheckpoint) {
   EXPECT_EQ(third.next, 7);
 }
 
+TEST_F(Durable, KeepsWhatComesBetweenSpacedSyncs) {
+  const DurableOptions spaced{.sync_interval = std::chrono::milliseconds(20)};
+  {
+    Life crashed(folder, spaced);
+    crashed.save(2);
+    crashed.save(3);
+  }
+  Life finished(folder, spaced);
+  EXPECT_EQ(finished.next, 5);
+  finished.save(1);
+  finished.send(4);
+  finished.application.finish();
+  EXPECT_EQ(Life(folder).counter.restored, 10);
+}
+
 TEST_F(Durable, TakesASiteThatIsAddedDuringTheRun) {
   Life life(folder);
   life.save(2);

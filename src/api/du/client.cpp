@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// No answer waits for the ledger. A server waits three times as long before it releases a block again.
+// No answer waits for the ledger. A server waits three times as long before it relays a block again.
 constexpr Time kSyncInterval(millis(4));
 
 protocol::Settings settings_in(const fs::path& folder) {

@@ -13,6 +13,7 @@
 #include "rig/scenario/keys.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
+#include "rig/scenario/upper_count.h"
 
 namespace ranpool::rig {
 namespace {
@@ -155,8 +156,11 @@ bool has_downlink(const Scenario& scenario) {
          std::ranges::any_of(scenario.events, [](const Event& event) { return event.downlink_load > 0; });
 }
 
-/// A run that is over is judged as it was, though today's rules might not let it start.
-enum class Use : std::uint8_t { kToPlay, kToJudge };
+enum class Use : std::uint8_t {
+  kToFound,  ///< a new pool, which has no ledgers yet that tie its sites to their upper nodes
+  kToPlay,
+  kToJudge,  ///< a run that is over, as it was, though today's rules might not let it start
+};
 
 Scenario read(const Value& root, const fs::path& folder, const std::vector<std::string>& overrides,
               Use use = Use::kToPlay) {
@@ -167,13 +171,14 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   protocol::Settings& settings = scenario.settings;
   settings.uppers = 0;
   scenario_keys(scenario, form::reader(document.values()));
+  const bool chooses_uppers = use == Use::kToFound && settings.uppers == 0;
   config::complete(document.values(), folder, scenario,
                    {scenario.traffic.uplink_load, scenario.traffic.downlink_load});
   refuse_idle_overrides(scenario, document.values());
   if (!scenario.inventory.sites.empty()) apply_inventory(scenario);
   config::check_sizes(scenario, document.values());
   check_switch(scenario, document.values());
-  if (use == Use::kToPlay) {
+  if (use != Use::kToJudge) {
     config::check_timing(settings, document.values());
     check_decoder(scenario, document.values());
     check_offset(scenario, document.values());
@@ -181,10 +186,12 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   check_tdd(scenario, document.values());
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
+  if (chooses_uppers) settings.uppers = uppers_for_traffic(scenario);
   settings.site_weights = site_weights(scenario);
   settings.site_shards = protocol::Placement(settings).shards();
   read_events(document, scenario);
-  if (use == Use::kToPlay && has_downlink(scenario)) config::check_downlink_lead(settings, document.values());
+  if (use != Use::kToJudge && has_downlink(scenario))
+    config::check_downlink_lead(settings, document.values());
   return scenario;
 }
 
@@ -227,7 +234,7 @@ Scenario load_scenario(const fs::path& file, const std::vector<std::string>& ove
 
 Scenario load_users_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
   const Value root = Value::parse(config::read_file(file, "scenario"), file.string(), true);
-  Scenario scenario = read(root, file.parent_path(), overrides);
+  Scenario scenario = read(root, file.parent_path(), overrides, Use::kToFound);
   const auto say = [](const fs::path& about, const std::string& words) {
     if (!words.empty()) fmt::print(stderr, "ranpool: {}: {}\n", about.string(), words);
   };

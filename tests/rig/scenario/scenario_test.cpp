@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <numeric>
 
 #include "base/error.h"
@@ -58,6 +59,28 @@ TEST(Events, RebootsAndFullDisksReadBackAndRefuseWhatMakesNoSense) {
                           "do: full_disk, node: site-0", "do: full_disk, node: busiest"}) {
     EXPECT_THROW(with(bad), InputError) << bad;
   }
+}
+
+TEST(Scenario, OnlyANewPoolGetsUpperNodesForItsTraffic) {
+  const TempDir folder;
+  const auto file = folder.path() / "scenario.yaml";
+  std::ofstream(file)
+      << "sites: 60\ncarrier: {tdd: DDDSU}\ntraffic: {uplink_load: 0.05, downlink_load: 0.24}\n";
+  const auto uppers_with = [&](const std::vector<std::string>& overrides) {
+    return load_users_scenario(file, overrides).settings.uppers;
+  };
+  EXPECT_EQ(uppers_with({}), 5);
+  EXPECT_EQ(uppers_with({"pool.uppers=2"}), 2);
+  EXPECT_EQ(
+      uppers_with({"sites=2", "carriers_per_site=12", "carrier.dl_layers=4", "traffic.downlink_load=0.6"}),
+      2);
+  EXPECT_EQ(load_scenario(file).settings.uppers, 1);
+  EXPECT_EQ(load_recorded_scenario(file).settings.uppers, 1);
+
+  save_scenario(load_users_scenario(file, {}), file);
+  EXPECT_EQ(load_scenario(file).settings.uppers, 5);
+  std::ofstream(file) << "sites: 2400\npool: {servers: 400}\n";
+  EXPECT_EQ(uppers_with({}), 40);
 }
 
 TEST(Scenario, AnEmptyFileIsKestrel) {
