@@ -6,7 +6,7 @@ duration_s: 0.15
 sites: 210
 carriers_per_site: 3
 carrier: {tdd: DDDSU}
-pool: {servers: 11, cores_per_server: 32}
+pool: {servers: 11, cores_per_server: 32, uppers: 4}
 fronthaul: {gbps: 400, distance_km: 20}
 traffic: {uplink_load: 0.0295, downlink_load: 0.1293}
 events:
