@@ -1,6 +1,6 @@
 # A second checker, and ten minutes of faults
 
-Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
+The newest results are those of [0.7.0](#the-check-of-070). Earlier live results for promise 5 rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
 
 ## The problem
 
@@ -489,6 +489,83 @@ greatest correction, and not the one in force when a site heard it. So that run 
 
 **Changed tests.** These are as strict as before, or can now fail: the lying decoder, the later user's mark, the standbys' spread, the stalled core asleep, the framing, `package.outside` at true time, and the drain of all shards.
 `TwoStandbys` stays at 11 PRBs, since 16 leave no crash reserve. `service.py` now bounds the spools and no longer judges their trend; that followed a failure, and no run of 20 minutes has passed since.
+
+## The check of 0.7.0
+
+A model that had written none of the code made this check, on 11136f96 unless stated. **No byte was wrong, no block was dropped while a copy was left, and none was lost in silence. One stall was found and mended. Promise 5 was not shown.**
+
+### Method
+
+Real processes ran beside outside programs, which used the installed library and wrote down every call. The checkers read those records, the faults, the logs and the metrics, and nothing of the pool's history. The scripts are not in the repository.
+The host was an Emerald Rapids whose 32 cores had a load of 30 to 250 from other work. Time was stretched 20 times in most runs, so nothing here is a timing.
+
+[The check of the ledger](record-check.md) describes the harness for `fapi::Site`. Two mixes are new. One has `DurableApplication` as the upper layers, whose nodes share storage in three seeds of four and are killed, paused, cut off and relieved of sites.
+The other rotates the keys throughout, and adds a server and a site by `pool apply`, among the plain faults. The DU has a HARQ of its own, UCI, every shape of PDU, and samples that are noisy, garbled, missing or late.
+
+| Promised in | Promise | Check |
+| --- | --- | --- |
+| Brief, 1 | One outcome for each attempt. A block is delivered intact, once, and only after its ACK | Each PDU against its indications, and each delivery by place, number and digest |
+| Brief, 2 | An ACK needs two failure domains, and no single crash loses the block | No ACK while fewer ran. Every acknowledged block comes, unless its site's state and two domains were lost |
+| Brief, 3 | Each user's data is in order | A cursor for each user, through restarts and takeovers |
+| Brief, 4 | A site airs its own slot or a blank one | The site works out every symbol that it should air |
+| Brief, 5 | Refusals are early, and 99.9% of admitted slots are on time | No refusal after the samples were taken. The share is judged in one planned overload, and in the simulated cases |
+| Guarantees | A loss is named and pages. In doubt, late and repeated blocks have the stated causes | As in the check of the ledger |
+| Guarantees | Faults cost only time | Each site has an ACK within 0.2 to 1.5 s of the last fault, by the mix, and the pool then drains |
+| Library | A bad PDU or downlink block spoils only itself. Blank slots are told. `is_safe` and `release` are true to their words | Deliberate mistakes in 2% of requests, and each claim against the application's syncs |
+| Library | A `Receiver` sees each record once, and two nodes' receivers agree on each number | A count and a running digest that only checkpoints carry on |
+| Operations | Growth and new keys need no stop | All the checks above, and the new site is served |
+| DU | One answer for each PDU, in slot order and by its deadline, even with no server | Each PDU against its answers. A late one is excused only by as long a delay of the host |
+| DU | A pass has the bytes, and two holders | Digests. No pass while two of three servers were away. A clean first try must pass |
+| DU | A PDSCH gets its own bits or none | Against the encoder of 0.6.0 and a scrambler of the harness's own, and the signs of the mapped grid |
+
+The site's checker flagged each of 11 errors that were planted in a saved record. Its port to the ledger is looser than the checker of 0.6.0 only [where that is written down](record-check.md#where-the-harness-was-wrong), and where a call is gone.
+As before, it counts an outcome that is told late, and does not flag it.
+
+**Not checked:** any time at true speed, failover times, capacity, the rate of wrong passes, real cards, a revoked key, a change of carriers, and a DU's refusal before its samples leave.
+
+### Counts
+
+Each seed was fresh, and these are first plays.
+
+| Client and mix | Runs | Flagged | Faults | ACKs |
+| --- | --- | --- | --- | --- |
+| `fapi::Site`: plain, hard, map, odd and drills, seeds 11580 to 11619 | 40 each | 3, 4, 2, 3 and 1 | 15,411 | 996,689 |
+| With `DurableApplication`, through 311 changes of a site's upper node | 27 | 0 | 1,527 | 315,498 |
+| With growth and 89 rotations, with H345's fix; some were second plays, after the harness was mended | 15 | 0 | 892 | 199,867 |
+| A DU, of 12 kinds, with 337,041 PDSCHs compared | 36 | 2 | 361 | 557,237 |
+| All seven mixes on ff78e41e, seeds 15598 to 15601 | 28 | 0 | | |
+| A DU on ff78e41e | 12 | 1 | | |
+
+In 42 of the first 200 runs, 4,720 acknowledged blocks were lost, each after its site and two domains had failed, and each with a page.
+Between faults, 0.17% of admitted attempts were missed. On this host that says nothing about promise 5.
+
+| Flag | Runs | Cause |
+| --- | --- | --- |
+| Acknowledged blocks never came | 8 | [H345](bugs/H345-short-credit-halts-the-patience.md). With its fix all came in all eight, though two then had the next flag |
+| No ACK within 0.3 s | 3 | The MAC dropped blocks without a word, and the 200 requests take 0.5 s with one uplink slot in five. This stands |
+| A loss had no page | 1 | The harness. The metric stood, and its log line came 3 ms after it was read. The checker now waits for the log's next second |
+| No ACK for 40 ms | 1 | The harness. Each attempt in that time failed its CRC on time, and one UE could not start a block |
+| A DU's answers were up to 0.5 ms late | 3 | Probably the host. One was late again on a second play, in which the harness's own timers were as late. Only the last run had a probe for that, which explained all but 3 us |
+
+The DU's checker was corrected twice before these counts, after it had flagged two more runs. It looked for the host's delay only before an answer, and it did not know that a PDU can be too wide for a thin link.
+After a DU's crash, its first pass took over 40 ms in some runs, and at most about 50 in those that were read.
+
+| Fixed cases | Hold | Misses |
+| --- | --- | --- |
+| Simulated scenarios | 50 of 55 | `half-idle-refuses` refuses 36.8%, where 4 is asked. `downlink-surge-neighbour` blanks 7.0%, against 5. `stadium-cores-waste` has 51% of cores busy and 3.7% of bystanders refused, against 75 and 2. `start-up-messages` sends 272,054, against 228,917. `takeover-2000` has 945 blocks in flight, against 1,000 |
+| Live scenarios | 2 of 3 | `surge-and-crash` was late. All three need idle cores, so neither result counts |
+| Captures, sheets of cells, and hosts' faults | 4, 12 and 21, which is all | |
+| Earlier testers' finds | all 20 | Five had to be ported to the new `upper::Application` |
+| Planned faults on the outside record | 26 of 27, and 24 on ff78e41e | See below |
+| The standard's vectors | all 54, on each of four instruction sets | |
+
+**A site that is removed by force and runs on**, cut off from the map and its upper node, lost nothing. But 87 of its acknowledged blocks came late, 79 of them after an end that was called settled. The pool takes the operator's word that the site is dead, and the manual now says what follows.
+The two further misses on ff78e41e were one missed attempt of 633 in an overload, and 1.3% refused beside an absent upper node. Both cases then held twice on each commit, at a load under 50, so the host is the likely cause.
+
+**Twenty minutes of service** passed with `--time-scale 8 --history-mb 4`, and delivered 888,745 blocks. At true time, the starved pool failed in its first 75 s, since its spools did not empty.
+
+**The second checker** now blames the rig as `ranpool check` has since V302. On three overloaded live runs with different deadlines and distances, both called 4,007, 365 and 1,940 slots rig-late. The old rule gave 4,007, 554 and 1,965.
+That rule was written from the first checker's source, so it is no independent reading.
 
 ## A change to the rig, reviewed
 
