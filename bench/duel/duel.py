@@ -5,6 +5,8 @@ The builds play at once on one CPU, so the kernel gives them turns of a few mill
 same host. Traffic comes from memory, so the figures leave out the driver and all that crosses between cores.
 
     bench/duel/duel.py scenarios/busy-hour.yaml {../old,.}/build/bench/duel/bench_duel --set sites=4
+
+DUEL_VECTORS=avx2 in the environment keeps the builds to that instruction set.
 """
 
 import argparse

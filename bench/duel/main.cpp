@@ -4,10 +4,12 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <cstdlib>
 #include <iostream>
 #include <thread>
 
 #include "live/clock.h"
+#include "nr/simd/vector_target.h"
 #include "rig/bench/replay.h"
 
 namespace ranpool::live {
@@ -56,6 +58,8 @@ int main(int argc, char** argv) try {
   using namespace ranpool;  // NOLINT(google-build-using-namespace)
   if (argc < 3) throw std::invalid_argument("usage: bench_duel CPU SCENARIO [KEY=VALUE...]");
   live::is_server = false;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has started
+  if (const char* target = std::getenv("DUEL_VECTORS")) nr::use_vector_target(target);
   // No work goes to the other servers, which are only a recording.
   std::vector<std::string> overrides = {"duration_s=0.5", "simulation.phy=real", "pool.sharing=false"};
   overrides.insert(overrides.end(), argv + 3, argv + argc);
