@@ -23,7 +23,7 @@ HWY_INLINE Magnitude less(Magnitude size, int offset) {
   return hn::SaturatedSub(size, hn::Set(kUnsigned, offset));
 }
 
-// Both kinds of check `open`, `hear` each of their bits, by its number, and are then closed to give
+// Both kinds of check `hear` each of their bits in order, by its number, and are then closed to give
 // `Replies`: what they tell each bit, going by all the others. Min-sum overstates, so replies are reduced by
 // offsets, in steps of 1 / kLlrScale nats.
 
@@ -34,14 +34,14 @@ struct LongChecks {
   /// Negative where a check fails.
   Soft parity;
 
-  HWY_INLINE void open() {
-    least = hn::Set(kUnsigned, kMaxCertainty);
-    second = hn::Set(kUnsigned, kMaxCertainty);
-    parity = hn::Zero(kSoft);
-  }
-
-  HWY_INLINE void hear(int /*bit*/, Soft told) {
+  HWY_INLINE void hear(int bit, Soft told) {
     const Magnitude size = magnitude(told);
+    if (bit == 0) {
+      second = hn::Set(kUnsigned, kMaxCertainty);
+      least = hn::Min(second, size);
+      parity = told;
+      return;
+    }
     const Magnitude lesser = hn::Min(least, size);
     second = hn::Min(second, greater(least, size, lesser));
     least = lesser;
@@ -76,11 +76,9 @@ struct ShortChecks {
   Magnitude sizes[kDegree];
   Soft parity;
 
-  HWY_INLINE void open() { parity = hn::Zero(kSoft); }
-
   HWY_INLINE void hear(int bit, Soft told) {
     sizes[bit] = magnitude(told);
-    parity = hn::Xor(parity, told);
+    parity = bit == 0 ? told : hn::Xor(parity, told);
   }
 
   struct Replies {

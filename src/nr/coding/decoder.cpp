@@ -124,12 +124,12 @@ bool decide(const Code& code, const Layers<Rotation>& layers, Decoder::Workspace
   std::uint8_t* message = workspace.message.data();
   const int bits = code.message_bits;
   const auto gather = [&]() HWY_ATTR {
-    layers.read_message([soft](unsigned at, Soft beliefs)
-                            HWY_ATTR { hn::StoreU(beliefs, kSoft, soft + at); });
+    layers.template read_message<1>([soft](std::size_t at, Soft beliefs)
+                                        HWY_ATTR { hn::StoreU(beliefs, kSoft, soft + at); });
   };
   if (code.z % 8 == 0) {
-    layers.read_message([message](unsigned at, Soft beliefs)
-                            HWY_ATTR { pack_signs(beliefs, message + at / 8); });
+    layers.template read_message<8>([message](std::size_t at, Soft beliefs)
+                                        HWY_ATTR { pack_signs(beliefs, message + at); });
   } else {
     gather();
     for (int at = 0; at < bits; at += kLanes) pack_signs(hn::Load(kSoft, soft + at), message + at / 8);

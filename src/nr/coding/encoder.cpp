@@ -33,15 +33,21 @@ void reverse_bits(Bytes from, std::uint8_t* to) {
   }
 }
 
-/// Keeps the bits before `to_bit`, and writes whole vectors after it.
+/// Keeps the bits before `to_bit`, and writes whole vectors after it. Reads up to two bytes before `from`.
 void copy_bits(const std::uint8_t* from, unsigned from_bit, std::uint8_t* to, unsigned to_bit,
                unsigned count) {
-  const hn::ScalableTag<std::uint64_t> d;
-  const unsigned head = -to_bit % 8;
-  if (head != 0) append_word(to, to_bit, read_word(from, from_bit));
-  for (unsigned done = head; done < count; done += 64 * hn::Lanes(d)) {
-    store_bytes(load_bits(d, from, from_bit + done), d, to + (to_bit + done) / 8);
-  }
+  const hn::ScalableTag<std::uint16_t> d;
+  const unsigned kept = to_bit % 8;
+  const BitAddress start = BitAddress::of(from_bit - kept);
+  const auto factor = hn::Set(d, start.factor);
+  from += start.byte;
+  to += to_bit / 8;
+  const std::uint8_t* end = to + (kept + count + 7) / 8;
+  const unsigned fresh = (from[0] << 8 | from[-1]) * start.factor >> 8;
+  const unsigned first = (fresh & ~0U << kept) | (*to & ~(~0U << kept));
+  for (std::uint8_t* next = to; next < end; next += 2 * hn::Lanes(d), from += 2 * hn::Lanes(d))
+    store_bytes(load_bits(d, from, factor), d, next);
+  *to = first;
 }
 
 }  // namespace
@@ -50,7 +56,8 @@ void copy_bits(const std::uint8_t* from, unsigned from_bit, std::uint8_t* to, un
 HWY_FLATTEN void encode_padded(const Code& code, int rv, Bytes message, int qm, int first_symbol, int symbols,
                                BitPlanes out) {
   // The code word by CircularBuffer's positions, first bit lowest.
-  HWY_ALIGN std::array<std::uint8_t, CircularBuffer::kMaxEnd / 8 + 2 * HWY_MAX_BYTES> word;
+  HWY_ALIGN std::array<std::uint8_t, CircularBuffer::kMaxEnd / 8 + 3 * HWY_MAX_BYTES> memory;
+  const MutableBytes word = std::span(memory).subspan(HWY_MAX_BYTES);
   const bool adds_crc = std::ssize(message) < code.message_bits / 8;
   std::uint32_t check = adds_crc ? crc(Crc::k24B, message) << 8 : 0;
   reverse_bits(message, word.data());
@@ -101,7 +108,9 @@ void encode_code_block(const Code& code, int rv, Bytes message, int qm, int firs
 
 void encode(const TransportFormat& format, int rv, Bytes block, BitPlanes out) {
   // Enough of the graph for code rates down to a half.
-  prefetch(&lifted_graph(format.code), sizeof(Graph) * 2 / 3);
+  const Graph& graph = lifted_graph(format.code);
+  prefetch(&graph, sizeof graph.edges / 3);
+  prefetch(&graph.addresses, sizeof graph.addresses / 2);
   const std::size_t segment = format.segment_bytes();
   alignas(64) PaddedMessage padded;
   for (int index = 0; index < format.code_blocks; ++index) {

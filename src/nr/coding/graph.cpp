@@ -26,6 +26,7 @@ constexpr std::array<Graph, kLiftingSizes> lift(std::span<const BaseEntry> base)
     std::uint16_t count = 0;
     for (const BaseEntry& entry : base) {
       graph.edges[count] = {static_cast<std::uint16_t>(entry.shifts[set] % z), entry.column};
+      graph.addresses[count] = packed_address(graph.edges[count]);
       graph.first_edge[entry.row + 1] = ++count;
     }
   }

@@ -33,14 +33,34 @@ struct BaseEntry {
 
 /// Check i of a row covers bit (i + shift) mod Z of a shared column.
 struct Edge {
-  std::uint16_t shift = 0;  ///< first, so that a vector shift can take its count straight from an Edge
+  std::uint16_t shift = 0;
   std::uint16_t column = 0;
 };
+
+/// Where a run of packed bits starts, in the form that a vector load needs: the next whole byte, and 2 to the
+/// power of the bits before it.
+struct BitAddress {
+  std::uint16_t byte = 0;
+  std::uint16_t factor = 1;
+
+  static constexpr BitAddress of(unsigned bit) {
+    return {static_cast<std::uint16_t>((bit + 7) / 8), static_cast<std::uint16_t>(1U << -bit % 8)};
+  }
+};
+
+/// From one of the encoder's columns to the next.
+inline constexpr int kPackedColumnBytes = 128;
+
+constexpr BitAddress packed_address(Edge edge) {
+  return BitAddress::of(8 * kPackedColumnBytes * edge.column + edge.shift);
+}
 
 /// A base graph at one lifting size.
 struct Graph {
   std::array<std::uint16_t, kMaxRows + 1> first_edge{};
   std::array<Edge, kMaxEdges> edges{};
+  /// The `packed_address` of each.
+  std::array<BitAddress, kMaxEdges> addresses{};
 
   /// By rising column.
   std::span<const Edge> row(int index) const {

@@ -72,7 +72,7 @@ HWY_INLINE void pin([[maybe_unused]] Vector& value) {
 
 /// The same for a table's address, from which the compiler would otherwise derive, and spill, one an entry.
 template <class T>
-HWY_INLINE T* pinned(T* address) {
+HWY_INLINE T pinned(T address) {
   asm("" : "+r"(address));
   return address;
 }

@@ -120,14 +120,21 @@ class Layers {
 
   /// Calls `use(position, beliefs)` for vectors that cover the message, in an order in which the garbage past
   /// a column's end comes before the beliefs that belong there.
-  template <class Use>
+  /// A position counts units of `kBits`, which divide Z.
+  template <unsigned kBits, class Use>
   HWY_INLINE void read_message(Use use) const {
-    const int z = code_.z;
-    const int bits = code_.message_bits;
-    for (int vector = last_vector(); vector >= 0; --vector) {
-      const auto read = rotation_.reader(workspace_, first_exit_, vector);
-      for (int exit = 0, at = 0; at < bits; ++exit, at += z) use(at + vector * kLanes, read(exit));
-    }
+    const std::size_t step = code_.z / kBits;
+    const auto read_columns = [&]<int kColumns>() HWY_ATTR {
+      for (int vector = last_vector(); vector >= 0; --vector) {
+        const auto read = rotation_.reader(workspace_, first_exit_, vector);
+        std::size_t at = vector * (kLanes / kBits);
+        HWY_UNROLL(22)
+        for (int exit = 0; exit < kColumns; ++exit, at = pinned(at + step)) use(at, read(exit));
+      }
+    };
+    if (code_.graph == BaseGraph::k1)
+      return read_columns.template operator()<message_columns(BaseGraph::k1)>();
+    read_columns.template operator()<message_columns(BaseGraph::k2)>();
   }
 
  private:
@@ -217,8 +224,9 @@ class Layers {
     }
   }
 
-  /// One row. Each vector of checks hears all its bits and then replies to each. The replies to one vector
-  /// are interleaved with the hearing of the next, which keeps both the loads and the stores busy.
+  /// One row. Each vector of checks hears all its bits and then replies to each. In the longest rows
+  /// the replies to one vector are interleaved with the hearing of the next, which keeps both the loads and
+  /// the stores busy. The processor does that itself for the others, which so need half the code.
   ///
   /// An extension row's `own` parity bits are in no other row, so they always tell it what was received, and
   /// need no reply. Their errors are never mended, so only a core row counts its failed checks.
@@ -241,18 +249,15 @@ class Layers {
     Checks<kEdges + (kExtension ? 1 : 0)> checks;
     Soft told[kEdges];
 
-    const auto begin = [&]() HWY_ATTR {
-      checks.open();
-      if constexpr (kExtension) checks.hear(kEdges, hn::LoadU(kSoft, own + vector * kLanes));
-      return rotation.reader(workspace, edge, vector);
-    };
     const auto hear = [&](const auto& read, int i) HWY_ATTR {
       told[i] = hn::SaturatedSub(read(i),
                                  hn::Load(kSoft, (i < kPuncturedColumns ? first_two : earlier) + i * kLanes));
       checks.hear(i, told[i]);
-      if constexpr (kEdges > 10) pin(told[i]);
+      // Beyond this, the registers cannot hold the magnitudes too.
+      if constexpr (kEdges > (kLanes == 64 ? 10 : 5)) pin(told[i]);
     };
     const auto close = [&]() HWY_ATTR {
+      if constexpr (kExtension) checks.hear(kEdges, hn::LoadU(kSoft, own + vector * kLanes));
       if constexpr (!kExtension) failed += std::popcount(sign_bits(checks.parity) & lanes[vector]);
       return checks.close();
     };
@@ -262,29 +267,53 @@ class Layers {
       return hn::SaturatedAdd(told[i], reply);
     };
 
-    // From the last vector to the first, whose repeat then covers the last one's garbage.
-    const auto read_last = begin();
-    HWY_UNROLL(19)
-    for (int i = 0; i < kEdges; ++i) hear(read_last, i);
-    for (; vector > 0; replies += kEdges * kLanes) {
-      const auto closed = close();
-      std::int8_t* beliefs = &workspace.beliefs[vector-- * kLanes];
+    const auto hear_all = [&]() HWY_ATTR {
+      const auto read = rotation.reader(workspace, edge, vector);
+      HWY_UNROLL(19)
+      for (int i = 0; i < kEdges; ++i) hear(read, i);
+    };
+    const auto step_down = [&] {
+      --vector;
       earlier += earlier_step;
       first_two += first_two_step;
-      const auto read = begin();
+    };
+
+    // From the last vector to the first, whose repeat then covers the last one's garbage.
+    if constexpr (kEdges < kMaxDegree) {
+      for (;; step_down(), replies += kEdges * kLanes) {
+        hear_all();
+        const auto closed = close();
+        std::int8_t* beliefs = pinned(&workspace.beliefs[vector * kLanes]);
+        HWY_UNROLL(10)
+        for (int i = 0; i < kEdges; ++i) hn::Store(answer(closed, i), kSoft, beliefs + to[i]);
+        if (vector == 0) break;
+      }
+      if constexpr (Rotation::kRepeatsFirstVector) {
+        const std::int8_t* first = pinned(workspace.beliefs.data());
+        std::int8_t* repeat = pinned(&workspace.beliefs[z]);
+        HWY_UNROLL(10)
+        for (int i = 0; i < kEdges; ++i) hn::StoreU(hn::Load(kSoft, first + to[i]), kSoft, repeat + to[i]);
+      }
+    } else {
+      for (hear_all(); vector > 0; replies += kEdges * kLanes) {
+        const auto closed = close();
+        std::int8_t* beliefs = &workspace.beliefs[vector * kLanes];
+        step_down();
+        const auto read = rotation.reader(workspace, edge, vector);
+        HWY_UNROLL(19)
+        for (int i = 0; i < kEdges; ++i) {
+          hn::Store(answer(closed, i), kSoft, beliefs + to[i]);
+          hear(read, i);
+        }
+      }
+      const auto closed = close();
       HWY_UNROLL(19)
       for (int i = 0; i < kEdges; ++i) {
-        hn::Store(answer(closed, i), kSoft, beliefs + to[i]);
-        hear(read, i);
+        const Soft beliefs = answer(closed, i);
+        std::int8_t* column = &workspace.beliefs[to[i]];
+        hn::Store(beliefs, kSoft, column);
+        if constexpr (Rotation::kRepeatsFirstVector) hn::StoreU(beliefs, kSoft, column + z);
       }
-    }
-    const auto closed = close();
-    HWY_UNROLL(19)
-    for (int i = 0; i < kEdges; ++i) {
-      const Soft beliefs = answer(closed, i);
-      std::int8_t* column = &workspace.beliefs[to[i]];
-      hn::Store(beliefs, kSoft, column);
-      if constexpr (Rotation::kRepeatsFirstVector) hn::StoreU(beliefs, kSoft, column + z);
     }
     return failed;
   }

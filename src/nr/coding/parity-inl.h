@@ -44,12 +44,11 @@ HWY_INLINE void store_bytes(hn::Vec<D> words, D /*d*/, std::uint8_t* to) {
   hn::StoreU(hn::BitCast(d8, words), d8, to);
 }
 
-/// A vector of bits from any bit on. Where the two loads overlap they agree.
+/// A vector of bits from any bit on. Reads up to two bytes before it. Products do the shifting, since they
+/// take their words straight from memory, and one factor serves both.
 template <class D>
-HWY_INLINE hn::Vec<D> load_bits(D d, const std::uint8_t* bits, unsigned bit) {
-  const auto offset = hn::Set(d, bit % 8);
-  return load_bytes(d, bits + bit / 8) >> offset | load_bytes(d, bits + bit / 8 + 1)
-                                                       << (hn::Set(d, 8) - offset);
+HWY_INLINE hn::Vec<D> load_bits(D d, const std::uint8_t* next_byte, hn::Vec<D> factor) {
+  return load_bytes(d, next_byte) * factor ^ hn::MulHigh(load_bytes(d, next_byte - 2), factor);
 }
 
 /// Columns of up to 64 bits, a word each. Every such lifting size fits in eight bytes at the bit offsets
@@ -65,6 +64,7 @@ class WordColumns {
   static void write(Sum sum, std::uint8_t* bits, unsigned bit) { append_word(bits, bit, sum); }
   static Sum add(Sum a, Sum b) { return a ^ b; }
   void set(int column, Sum sum) { columns_[column] = sum & mask_; }
+  static const Edge* links(const Graph& graph) { return graph.edges.data(); }
   Sum rotated(Edge edge) const {
     const std::uint64_t column = columns_[edge.column];
     return column >> edge.shift | column << ((z_ - edge.shift) % 64);
@@ -80,8 +80,8 @@ class WordColumns {
 /// a rotation is a load.
 template <std::size_t kBytes>
 class VectorColumns {
-  using D = hn::CappedTag<std::uint64_t, kBytes / 8>;
-  static constexpr std::size_t kStep = 8 * hn::MaxLanes(D());
+  using D = hn::CappedTag<std::uint16_t, kBytes / 2>;
+  static constexpr std::size_t kStep = 2 * hn::MaxLanes(D());
 
  public:
   struct Sum {
@@ -101,31 +101,24 @@ class VectorColumns {
       store_bytes(sum.parts[i], D(), bits + bit / 8 + i * kStep);
   }
   static Sum add(const Sum& a, const Sum& b) {
-    return each([&](std::size_t i) HWY_ATTR { return hn::Xor(a.parts[i], b.parts[i]); });
+    return each([&](std::size_t i) HWY_ATTR {
+      auto sum = hn::Xor(a.parts[i], b.parts[i]);
+      pin(sum);
+      return sum;
+    });
   }
   void set(int column, const Sum& sum) {
-    write(sum, columns_[column].data(), 0);
-    write(sum, columns_[column].data(), 8 * bytes_);
+    std::uint8_t* bits = &memory_[kLead + kPackedColumnBytes * column];
+    write(sum, bits, 0);
+    write(sum, bits + bytes_, 0);
   }
-  Sum rotated(const Edge& edge) const {
-#if HWY_TARGET == HWY_AVX3_DL
-    // The column's number and the shift's whole words, side by side, count words from the first column.
-    constexpr std::uint32_t kWordBits = 0xFFFF0000 | (kBytes / 4 - 1) << 6;
-    const std::size_t words = _pext_u64(std::bit_cast<std::uint32_t>(edge), kWordBits);
-    const std::uint8_t* first = reinterpret_cast<const std::uint8_t*>(&columns_) + 8 * words;
-    // One instruction shifts across two words, by the lowest six bits of its count.
-    const auto low = load_bytes(D(), first).raw;
-    const auto high = load_bytes(D(), first + 8).raw;
-    const auto count =
-        hn::Set(hn::Repartition<std::uint32_t, D>(), std::bit_cast<std::uint32_t>(*pinned(&edge))).raw;
-    if constexpr (kBytes == 16) return {{{_mm_shrdv_epi64(low, high, count)}}};
-    if constexpr (kBytes == 32) return {{{_mm256_shrdv_epi64(low, high, count)}}};
-    if constexpr (kBytes == 64) return {{{_mm512_shrdv_epi64(low, high, count)}}};
-#else
-    const std::uint8_t* column = columns_[edge.column].data();
-    return each([&](std::size_t i) HWY_ATTR { return load_bits(D(), column + i * kStep, edge.shift); });
-#endif
+  static const BitAddress* links(const Graph& graph) { return graph.addresses.data(); }
+  Sum rotated(const BitAddress& address) const {
+    const std::uint8_t* next_byte = pinned(&memory_[kLead] + address.byte);
+    const auto factor = hn::Set(D(), address.factor);
+    return each([&](std::size_t i) HWY_ATTR { return load_bits(D(), next_byte + i * kStep, factor); });
   }
+  Sum rotated(Edge edge) const { return rotated(packed_address(edge)); }
 
  private:
   template <class Part>
@@ -135,18 +128,21 @@ class VectorColumns {
     return sum;
   }
 
-  unsigned bytes_;
-  /// With one to spare, into which the last one's loads may run.
-  HWY_ALIGN std::array<std::array<std::uint8_t, 2 * kBytes>, kMaxSharedColumns + 1> columns_;
+  static constexpr std::size_t kLead = 64;
+
+  std::size_t bytes_;
+  alignas(64) std::array<std::uint8_t, kLead + kPackedColumnBytes * kMaxSharedColumns> memory_;
 };
 
 template <class Columns>
-HWY_NOINLINE HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t rows, std::uint8_t* word) {
+HWY_NOINLINE HWY_FLATTEN void append_parity_with(const Code code, std::uint64_t rows, std::uint8_t* word) {
   const Graph& graph = lifted_graph(code);
   const CircularBuffer buffer(code);
   const int first_parity = message_columns(code.graph);
   Columns columns(code.z);
-  const auto sum_of = [&](std::span<const Edge> edges) HWY_ATTR {
+  // Of a row's edges, but for the last `but`.
+  const auto sum_of = [&](int row, std::size_t but) HWY_ATTR {
+    std::span edges(Columns::links(graph) + graph.first_edge[row], graph.row(row).size() - but);
     auto sum = Columns::zero();
     // Graph 1's core rows, without a loop's steps.
     constexpr std::size_t kLong = 16;
@@ -155,7 +151,7 @@ HWY_NOINLINE HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t
       for (std::size_t at = 0; at < kLong; ++at) sum = Columns::add(sum, columns.rotated(edges[at]));
       edges = edges.subspan(kLong);
     }
-    for (const Edge& edge : edges) sum = Columns::add(sum, columns.rotated(edge));
+    for (const auto& edge : edges) sum = Columns::add(sum, columns.rotated(edge));
     return sum;
   };
   const auto finish = [&](int row, const typename Columns::Sum& sum) HWY_ATTR {
@@ -178,14 +174,14 @@ HWY_NOINLINE HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t
     const std::span<const Edge> edges = graph.row(row);
     parity_edges[row] = edges.last(edges[edges.size() - 3].column == first_parity ? 3 : 2);
     if (parity_edges[row][0].column == first_parity) odd_shift ^= parity_edges[row][0].shift;
-    partial[row] = sum_of(edges.first(edges.size() - parity_edges[row].size()));
+    partial[row] = sum_of(row, parity_edges[row].size());
     total = Columns::add(total, partial[row]);
   }
   columns.set(first_parity, total);
   // All from that one copy, since a column that has just been set is slow to load.
   const auto first_at = [&](int shift) HWY_ATTR {
     const int turn = shift - odd_shift + (shift < odd_shift ? code.z : 0);
-    return columns.rotated({static_cast<std::uint16_t>(turn), static_cast<std::uint16_t>(first_parity)});
+    return columns.rotated(Edge{static_cast<std::uint16_t>(turn), static_cast<std::uint16_t>(first_parity)});
   };
   std::array<typename Columns::Sum, kCoreRows> parity;
   parity[0] = first_at(0);
@@ -198,7 +194,7 @@ HWY_NOINLINE HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t
 
   for (rows = rows >> kCoreRows << kCoreRows; rows != 0; rows &= rows - 1) {
     const int row = std::countr_zero(rows);
-    Columns::write(sum_of(graph.row(row)), word, buffer.parity(row));
+    Columns::write(sum_of(row, 0), word, buffer.parity(row));
   }
 }
 

@@ -29,11 +29,24 @@ class ByLoading {
                      Decoder::Workspace& workspace) {
     const hn::Repartition<std::uint16_t, decltype(kSoft)> d;
     const int count = vectors(z);
-    for (int edge = 0; edge < edges; edge += kLanes / 2) {
-      const auto start = hn::Load(d, &from[edge]);
-      auto at = hn::Load(d, &turns[edge]);
-      for (int vector = 0; vector < count; ++vector, at += hn::Set(d, kLanes))
-        hn::Store(start + hn::Min(at, at - hn::Set(d, z)), d, &workspace.sources[vector][edge]);
+    // A line of each table at a time.
+    constexpr int kParts = kVectorRoom / kLanes;
+    for (int edge = 0; edge < edges; edge += kVectorRoom / 2) {
+      hn::Vec<decltype(d)> start[kParts];
+      hn::Vec<decltype(d)> at[kParts];
+      HWY_UNROLL(4)
+      for (int part = 0; part < kParts; ++part) {
+        start[part] = hn::Load(d, &from[edge] + part * kLanes / 2);
+        at[part] = hn::Load(d, &turns[edge] + part * kLanes / 2);
+      }
+      for (Routes::Table& sources : std::span(workspace.sources).first(count)) {
+        HWY_UNROLL(4)
+        for (int part = 0; part < kParts; ++part) {
+          hn::Store(start[part] + hn::Min(at[part], at[part] - hn::Set(d, z)), d,
+                    &sources[edge] + part * kLanes / 2);
+          at[part] += hn::Set(d, kLanes);
+        }
+      }
     }
   }
 
