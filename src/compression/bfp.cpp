@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "compression/bfp.cpp"
@@ -55,43 +56,52 @@ constexpr auto kFactors = [] {
   return factors;
 }();
 
-template <bool NeedsTail>
-void expand_of(const std::uint8_t* first, int width, int prbs, int gain_shift, nr::Iq* samples,
-               BfpRuns runs) {
-  const Layout& layout = kLayouts[width];
-  const auto head = hn::LoadDup128(ByteTag(), layout.head.data());
-  const auto tail = hn::LoadDup128(ByteTag(), layout.tail.data());
-  const auto lift = hn::LoadDup128(Unsigned(), layout.lift.data());
-  const std::size_t prb_bytes = bfp_prb_bytes(width);
+template <int Width>
+void expand_of(const std::uint8_t* first, int prbs, int gain_shift, nr::Iq* samples, const BfpRuns& given) {
+  constexpr const Layout& kLayout = kLayouts[Width];
+  constexpr std::size_t kPrbBytes = bfp_prb_bytes(Width);
+  // One block of bytes then holds both groups of a vector, and any exponent between them.
+  constexpr bool kLoadsOnce = kBlocks == 2 && 2 * Width + 1 < kBlockBytes;
+  const auto head = hn::LoadDup128(ByteTag(), kLayout.head.data());
+  const auto tail = hn::LoadDup128(ByteTag(), kLayout.tail.data());
+  const auto lift = hn::LoadDup128(Unsigned(), kLayout.lift.data());
   const std::uint32_t* factors = &kFactors[gain_shift];
-  for (int run = 0; run < runs.count; ++run) {
-    const std::uint8_t* bytes = first + run * runs.bytes_apart;
-    auto* out = reinterpret_cast<std::int16_t*>(samples + run * runs.samples_apart);
+  const BfpRuns runs = given;
+  for (int run = 0; run < runs.count; ++run, first += runs.bytes_apart, samples += runs.samples_apart) {
+    const std::uint8_t* end = first + prbs * kPrbBytes;
+    auto* out = reinterpret_cast<std::int16_t*>(samples);
     // As many PRBs as a vector has blocks fill three vectors, each of which has parts of two at most.
-    for (int left = prbs; left > 0; left -= kBlocks, bytes += kBlocks * prb_bytes) {
+    for (const std::uint8_t* bytes = first; bytes < end; bytes += kBlocks * kPrbBytes) {
       const auto factor_of = [&](std::size_t prb) HWY_ATTR {
-        return hn::BitCast(Unsigned(),
-                           hn::Set(hn::ScalableTag<std::uint32_t>(), factors[bytes[prb * prb_bytes] & 15]));
+        return hn::Set(hn::ScalableTag<std::uint32_t>(), factors[bytes[prb * kPrbBytes] & 15]);
       };
+      const auto address_of = [bytes](std::size_t at) { return bytes + at / kGroups + 1 + at * Width; };
+      auto latest = factor_of(0);
       HWY_UNROLL(3)
       for (std::size_t group = 0; group < kGroups * kBlocks;
            group += kBlocks, out += kBlocks * kGroupValues) {
         const std::size_t prb = group / kGroups;
-        if (static_cast<int>(prb) >= left) break;
+        if (!kLoadsOnce && prb > 0 && bytes + prb * kPrbBytes >= end) break;
         const std::size_t own = kGroups - group % kGroups;
-        const auto factor = own >= kBlocks ? factor_of(prb)
-                                           : hn::IfThenElse(hn::FirstN(Unsigned(), own * kGroupValues),
-                                                            factor_of(prb), factor_of(prb + 1));
-        const auto packed = gather_blocks(
-            ByteTag(), [=](std::size_t at) { return bytes + at / kGroups + 1 + at * width; }, group);
-        auto top = hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, head)) * lift;
-        if (NeedsTail) {
+        auto factor = latest;
+        if (own < kBlocks) {
+          const hn::ScalableTag<std::uint32_t> d;
+          latest = factor_of(prb + 1);
+          factor = kBlocks == 2 ? hn::ConcatUpperLower(d, latest, factor)
+                                : hn::IfThenElse(hn::FirstN(d, own * kGroupValues / 2), factor, latest);
+        }
+        const auto packed = kLoadsOnce ? hn::LoadDup128(ByteTag(), address_of(group))
+                                       : gather_blocks(ByteTag(), address_of, group);
+        const auto further = hn::Set(ByteTag(), kLoadsOnce ? Width + (own == 1 ? 1 : 0) : 0);
+        const auto order = hn::ConcatUpperLower(ByteTag(), head + further, head);
+        auto top = hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, order)) * lift;
+        if (kLayout.needs_tail) {
           const auto third = hn::ShiftLeft<8>(hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, tail)));
           top |= hn::MulHigh(third, lift);
         }
         const auto mantissas =
-            hn::BitCast(Unsigned(), hn::ShiftRightSame(hn::BitCast(Signed(), top), 16 - width));
-        hn::StoreU(hn::BitCast(Signed(), mantissas * factor), Signed(), out);
+            hn::BitCast(Unsigned(), hn::ShiftRight<16 - Width>(hn::BitCast(Signed(), top)));
+        hn::StoreU(hn::BitCast(Signed(), mantissas * hn::BitCast(Unsigned(), factor)), Signed(), out);
       }
     }
   }
@@ -174,8 +184,11 @@ void expand(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::
 #if HWY_TARGET == HWY_AVX3_DL
   if (width <= WholeVector::kWidest) return expand_whole_vectors(bytes, width, prbs, gain_shift, out, runs);
 #endif
-  (kLayouts[width].needs_tail ? expand_of<true> : expand_of<false>)(bytes, width, prbs, gain_shift, out,
-                                                                    runs);
+  static constexpr auto kByWidth = []<int... Index>(std::integer_sequence<int, Index...>) {
+    return std::array{expand_of<Index + 2>...};
+  }
+  (std::make_integer_sequence<int, 15>());
+  kByWidth[width - 2](bytes, prbs, gain_shift, out, runs);
 }
 
 /// For each block, in all its 32-bit lanes: the exponent for values whose bits, less their signs, are these.

@@ -44,21 +44,7 @@ class LdpcPhy final : public Phy {
 
   Nanos prepare(Decoding& decoding) override {
     Progress(decoding).start(decoding.resume);
-    std::uint8_t* memory = decoding.scratch;
-    Nanos cost = 0;
-    float snr = 0;
-    for (const Reception& reception : std::span(decoding.receptions).first(decoding.reception_count)) {
-      const Pusch& pusch = reception.pusch;
-      auto* own = new (memory)
-          Prepared{nr::make_format(pusch.pdu), static_cast<std::uint32_t>(ldpc_scratch_bytes(pusch))};
-      const nr::Equaliser& equaliser = receiver_.estimate(pusch.pdu, CompressedGrid(reception), own + 1);
-      snr = equaliser.snr;
-      decoding.delay_ns = equaliser.delay_ns;
-      cost += estimation_cost(pusch, equaliser.is_flat);
-      memory += own->bytes;
-    }
-    decoding.snr_db = snr > 0 ? decibels(snr) : NAN;
-    return cost;
+    return estimate(decoding, false).cost;
   }
 
   Nanos decode(Decoding& decoding, int code_block) override {
@@ -76,14 +62,21 @@ class LdpcPhy final : public Phy {
       receptions[at] = {&own.equaliser(), &own.format, &grids.emplace_back(decoding.receptions[at])};
       memory += own.bytes;
     }
-    const nr::DecodeResult result =
-        receiver_.decode(std::span(receptions).first(decoding.reception_count), code_block, *decoder_,
-                         {.max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations,
-                          .needs_parity = decoding.needs_parity},
-                         block);
-    progress.record(code_block, result.passed);
-    return code_block_cost(decoding, format, prepared_at(decoding.scratch).equaliser().is_flat,
-                           result.passed);
+    const auto passes = [&] {
+      const nr::DecodeOptions options{
+          .max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations,
+          .needs_parity = decoding.needs_parity};
+      const std::span heard = std::span(receptions).first(decoding.reception_count);
+      return receiver_.decode(heard, code_block, *decoder_, options, block).passed;
+    };
+    // A lone code block has the estimates to itself, so it may make them again.
+    const auto finds_false_antenna = [&] {
+      const Pusch& pusch = decoding.receptions[0].pusch;
+      return trusts_at_first(pusch, format) && estimate(decoding, true).has_false_antenna;
+    };
+    const bool passed = passes() || (finds_false_antenna() && passes());
+    progress.record(code_block, passed);
+    return code_block_cost(decoding, format, prepared_at(decoding.scratch).equaliser().is_flat, passed);
   }
 
   bool finish(Decoding& decoding) override {
@@ -105,6 +98,39 @@ class LdpcPhy final : public Phy {
   }
 
  private:
+  struct Estimated {
+    Nanos cost = 0;
+    bool has_false_antenna = false;
+  };
+
+  /// The search for a false antenna would add a fifth to a small block's time, so there it waits for a
+  /// failure. `first` is the block's oldest reception.
+  static bool trusts_at_first(const Pusch& first, const nr::TransportFormat& format) {
+    return format.code_blocks == 1 && nr::PuschReceiver::can_tell_false_antenna(first.pdu, first.streams);
+  }
+
+  /// Of every reception.
+  Estimated estimate(Decoding& decoding, bool has_failed) {
+    std::uint8_t* memory = decoding.scratch;
+    Estimated all;
+    float snr = 0;
+    for (const Reception& reception : std::span(decoding.receptions).first(decoding.reception_count)) {
+      const Pusch& pusch = reception.pusch;
+      auto* own = new (memory)
+          Prepared{nr::make_format(pusch.pdu), static_cast<std::uint32_t>(ldpc_scratch_bytes(pusch))};
+      const bool doubts = has_failed || !trusts_at_first(decoding.receptions[0].pusch, own->format);
+      const nr::Equaliser& equaliser =
+          receiver_.estimate(pusch.pdu, CompressedGrid(reception), own + 1, doubts);
+      snr = equaliser.snr;
+      decoding.delay_ns = equaliser.delay_ns;
+      all.cost += estimation_cost(pusch, equaliser.is_flat);
+      all.has_false_antenna |= equaliser.has_false_antenna;
+      memory += own->bytes;
+    }
+    decoding.snr_db = snr > 0 ? decibels(snr) : NAN;
+    return all;
+  }
+
   static const Prepared& prepared_at(const std::uint8_t* memory) {
     return *std::launder(reinterpret_cast<const Prepared*>(memory));
   }

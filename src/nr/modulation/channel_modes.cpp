@@ -96,7 +96,7 @@ ChannelModes make_modes(const Column& by_distance, Comb comb, int prbs) {
   ChannelModes modes;
   modes.lead = comb.lead;
   modes.stride = round_up(comb.lead + round_up(prbs * kSubcarriersPerPrb, kMaxFloatLanes), kMaxFloatLanes);
-  modes.at_pilots.resize(prbs * kSubcarriersPerPrb / comb.spacing * ChannelModes::kMost);
+  modes.at_pilots.resize(prbs * kPilotsPerPrb * ChannelModes::kMost);
   modes.at_subcarriers.resize(count * modes.stride);
   for (int mode = 0; mode < count; ++mode) {
     const double energy = energy_of(columns[mode]);
@@ -104,8 +104,10 @@ ChannelModes make_modes(const Column& by_distance, Comb comb, int prbs) {
     for (int at = 0; at < subcarriers; ++at) {
       const float value = columns[mode][at] / std::sqrt(energy);
       modes.at_subcarriers[mode * modes.stride + at] = value;
-      if (at % comb.spacing == comb.lead)
-        modes.at_pilots[at / comb.spacing * ChannelModes::kMost + mode] = value;
+      if (at % comb.spacing != comb.lead) continue;
+      const int combs = comb.spacing / 2;
+      const int pilot = at / comb.spacing * combs;
+      std::fill_n(&modes.at_pilots[2 * (pilot / 2 * ChannelModes::kMost + mode) + pilot % 2], combs, value);
     }
   }
   return modes;

@@ -24,7 +24,7 @@ struct ChannelModes {
 
   /// Each mode's energy at the pilots of a channel of unit power, greatest first.
   alignas(64) std::array<float, kMost> energy{};
-  /// For each pilot of a comb, its value in every mode. The modes are orthonormal here.
+  /// For each two pilots, both their values in every mode. The modes are orthonormal on each comb.
   AlignedVector<float> at_pilots;
   /// For each mode, its value on every subcarrier, padded to `stride`. The first pilot is on subcarrier
   /// `lead`, so that combs that start up to that far into a window can share the table.

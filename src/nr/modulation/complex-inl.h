@@ -8,6 +8,9 @@
 
 #include <hwy/highway.h>
 
+#include <cmath>
+#include <numbers>
+
 #include "nr/modulation/grid.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -30,7 +33,34 @@ struct ComplexVector {
 HWY_INLINE FloatVector all(float value) { return hn::Set(Floats(), value); }
 HWY_INLINE ComplexVector all(Complex value) { return {all(value.real()), all(value.imag())}; }
 HWY_INLINE float total(FloatVector lanes) { return hn::GetLane(hn::SumOfLanes(Floats(), lanes)); }
-HWY_INLINE Complex total(ComplexVector lanes) { return {total(lanes.re), total(lanes.im)}; }
+/// Halves `pairs` until two lanes are left.
+template <class D>
+HWY_INLINE Complex total_of_pairs(D /*d*/, hn::Vec<D> pairs) {
+  if constexpr (hn::MaxLanes(D()) == 2) {
+    return {hn::GetLane(pairs), hn::ExtractLane(pairs, 1)};
+  } else {
+    const hn::Half<D> half;
+    return total_of_pairs(half, hn::LowerHalf(half, pairs) + hn::UpperHalf(half, pairs));
+  }
+}
+HWY_INLINE Complex total(ComplexVector lanes) {
+  return total_of_pairs(Floats(), hn::InterleaveLower(Floats(), lanes.re, lanes.im) +
+                                      hn::InterleaveUpper(Floats(), lanes.re, lanes.im));
+}
+
+/// Within 0.00002 of std::arg, in a fifth of its time (Abramowitz and Stegun, 4.4.47).
+HWY_INLINE float angle_of(Complex value) {
+  constexpr float kPi = std::numbers::pi_v<float>;
+  const float re = std::abs(value.real());
+  const float im = std::abs(value.imag());
+  if (re + im == 0) return 0;
+  // The tangent of the angle from the first quadrant's middle.
+  const float x = (im - re) / (im + re);
+  const float y = x * x;
+  const float from_middle =
+      x * (0.999866F - 0.3302995F * y + y * y * (0.180141F - 0.085133F * y + 0.0208351F * y * y));
+  return std::copysign(kPi / 2 - std::copysign(kPi / 4 - from_middle, value.real()), value.imag());
+}
 
 /// The imaginary parts lie `stride` after the real ones.
 HWY_INLINE ComplexVector load(const float* re, std::size_t stride) {
@@ -50,6 +80,35 @@ HWY_INLINE PairVector real_parts(PairVector samples) {
 HWY_INLINE PairVector imaginary_parts(PairVector samples) { return hn::ShiftRight<16>(samples); }
 HWY_INLINE ComplexVector widen(PairVector samples) {
   return {hn::ConvertTo(Floats(), real_parts(samples)), hn::ConvertTo(Floats(), imaginary_parts(samples))};
+}
+
+/// Adds the product of the real parts and that of the imaginary ones.
+HWY_INLINE PairVector add_dot(PairVector sum, PairVector a, PairVector b) {
+#if HWY_TARGET == HWY_AVX3_DL
+  // Highway 1.0 tests the processor for this instruction, but does not tell the compiler.
+  asm("vpdpwssd %2, %1, %0" : "+v"(sum.raw) : "v"(a.raw), "v"(b.raw));
+  return sum;
+#elif HWY_TARGET == HWY_AVX3
+  return sum + PairVector{_mm512_madd_epi16(a.raw, b.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return sum + PairVector{_mm256_madd_epi16(a.raw, b.raw)};
+#else
+  return sum + real_parts(a) * real_parts(b) + imaginary_parts(a) * imaginary_parts(b);
+#endif
+}
+
+/// Times j, for pairs that have no part of -32768.
+HWY_INLINE PairVector turned_forth(PairVector pairs) {
+  const Parts d;
+  alignas(16) static constexpr std::int32_t kSwapped[] = {0x01000302, 0x05040706, 0x09080B0A, 0x0D0C0F0E};
+  const auto swapped = hn::BitCast(d, hn::TableLookupBytes(pairs, hn::LoadDup128(Pairs(), kSwapped)));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return {_mm512_mask_sub_epi16(swapped.raw, 0x55555555, _mm512_setzero_si512(), swapped.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_sign_epi16(swapped.raw, _mm256_set1_epi32(0x0001FFFF))};
+#else
+  return hn::BitCast(Pairs(), hn::OddEven(swapped, hn::SaturatedSub(hn::Zero(d), swapped)));
+#endif
 }
 
 /// Without Highway's three steps for values beyond 32 bits, which here give any result.
@@ -106,6 +165,8 @@ HWY_INLINE FloatVector add_power(FloatVector sum, ComplexVector a) {
 /// `exp(j step n)` for n from 0, a vector at a time.
 class Ramp {
  public:
+  /// For a step of 0.
+  Ramp() : value_(all(Complex(1))), step_(value_) {}
   explicit Ramp(float step) {
     HWY_ALIGN float lanes[2 * kFloatLanes] = {1};
     Complex turn = std::polar(1.0F, step);

@@ -47,6 +47,17 @@ HWY_INLINE hn::Vec<SoftBytes> to_bytes(WordVector first, WordVector second) {
 #endif
 }
 
+/// Negates the lanes whose `bits` are set, and saturates.
+HWY_INLINE hn::Vec<SoftBytes> descrambled(hn::Vec<SoftBytes> soft, const std::uint8_t* bits) {
+  const SoftBytes d;
+#if HWY_TARGET == HWY_AVX2
+  const auto negated = hn::VecFromMask(d, hn::LoadMaskBits(d, bits));
+  return hn::SaturatedSub(soft ^ negated, negated);
+#else
+  return hn::IfThenElse(hn::LoadMaskBits(d, bits), hn::SaturatedSub(hn::Zero(d), soft), soft);
+#endif
+}
+
 /// I or Q of two vectors of symbols. Folding the axis about each bit's decision
 /// threshold gives the distance to the next bit's. The exact max-log ratio is steeper far from a threshold,
 /// but those bits are certain already, and the decoder gains nothing from it.
@@ -58,8 +69,7 @@ struct Axis {
     const SoftBytes d;
     const WordVector unit = hn::Set(Words(), 32768 >> kSoftFractionBits);
     const auto soft = to_bytes(hn::MulFixedPoint15(first, unit), hn::MulFixedPoint15(second, unit));
-    hn::StoreU(hn::IfThenElse(hn::LoadMaskBits(d, scrambling), hn::SaturatedSub(hn::Zero(d), soft), soft), d,
-               out);
+    hn::StoreU(descrambled(soft, scrambling), d, out);
   }
   HWY_INLINE Axis folded(const Axis& about) const {
     return {about.first - hn::Abs(first), about.second - hn::Abs(second)};

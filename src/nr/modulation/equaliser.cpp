@@ -103,6 +103,7 @@ const Equaliser& Estimator::estimate(const PuschPdu& pdu, const PilotSamples& pi
     equaliser->snr = tracker_.follow(pattern, std::span(readings_).first(pilots.antennas * pattern.groups()),
                                      quantisation, strip, track);
     equaliser->delay_ns = -track.ramp * kNanosPerRadian / static_cast<float>(1 << pdu.subcarrier_spacing);
+    equaliser->has_false_antenna = track.has_false_antenna;
     equaliser->filter.rows = rows;
     make_matched_filter(track, pdu.nr_of_layers, equaliser->filter);
   }

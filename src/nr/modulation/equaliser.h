@@ -34,6 +34,8 @@ struct alignas(64) Equaliser {
   std::int16_t gain_shift;
   /// One antenna, whose channel is the same on every element: `flat` holds, and otherwise `filter`.
   bool is_flat;
+  /// An antenna's data disagreed with the others', and it was left out.
+  bool has_false_antenna = false;
   Flat flat;
   /// Of one layer on a data element, with the antennas combined.
   float snr;
@@ -59,7 +61,7 @@ class Estimator {
 
   /// There are 1, 2 or 4 antennas. `quantisation` is the share of the samples' power that their compression
   /// turned to noise, which empty subcarriers do not show if they were rounded to 0. `memory` is
-  /// `Equaliser::bytes` long and aligned for one. Four antennas with one layer need a `strip`.
+  /// `Equaliser::bytes` long and aligned for one. `strip` is as for RobustTracker::follow.
   const Equaliser& estimate(const PuschPdu& pdu, const PilotSamples& pilots, const GridStrip& strip,
                             float quantisation, void* memory);
 

@@ -22,6 +22,8 @@ inline constexpr float kMaxTrackedSoftBit = 63;
 /// are certain. Fitted to errors on TDL channels.
 inline constexpr std::array<float, 4> kTrackedConfidence = {0.95F, 1.1F, 1.2F, 1.4F};
 
+inline constexpr int kTileWidth = MatchedFilter::Row::kSubcarriers;
+
 /// Three planes, with a value for each layer of each element in turn: I, Q and the distance between levels.
 /// All are in the units of soft bits.
 struct Equalised {
@@ -47,21 +49,45 @@ class SoftScale {
   HWY_INLINE void put(const Separated<Layers>& layers, Equalised out) const {
     FloatVector planes[3][Layers];
     HWY_UNROLL(4)
-    for (int layer = 0; layer < Layers; ++layer) {
-      const FloatVector gain = layers.gain[layer];
-      const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least_ * layers.scale[layer], gain));
-      const ComplexVector value = layers.matched[layer] * back_ * weight;
-      planes[0][layer] = value.re;
-      planes[1][layer] = value.im;
-      planes[2][layer] = gain * all(2 * kMost) * weight;
-    }
+    for (int layer = 0; layer < Layers; ++layer) scale(layers, layer, planes, layer);
     HWY_UNROLL(3)
     for (int plane = 0; plane < 3; ++plane) interleave(planes[plane], out.first + plane * out.stride);
+  }
+
+  /// Two vectors of one layer, which fill one of the output.
+  HWY_INLINE void put(const Separated<1>& first, const Separated<1>& second, Equalised out) const {
+    FloatVector planes[3][2];
+    scale(first, 0, planes, 0);
+    scale(second, 0, planes, 1);
+    HWY_UNROLL(3)
+    for (int plane = 0; plane < 3; ++plane)
+      hn::StoreU(joined(nearest(planes[plane][0]), nearest(planes[plane][1])), Parts(),
+                 out.first + plane * out.stride);
   }
 
  private:
   /// What level 1 comes to at the most.
   static constexpr float kMost = kMaxTrackedSoftBit * (1 << kSoftFractionBits);
+
+  template <int Layers, int Count>
+  HWY_INLINE void scale(const Separated<Layers>& layers, int layer, FloatVector (&planes)[3][Count],
+                        int to) const {
+    const FloatVector gain = layers.gain[layer];
+    const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least_ * layers.scale[layer], gain));
+    const ComplexVector value = layers.matched[layer] * back_ * weight;
+    planes[0][to] = value.re;
+    planes[1][to] = value.im;
+    planes[2][to] = gain * all(2 * kMost) * weight;
+  }
+
+  static HWY_INLINE hn::Vec<Parts> joined(PairVector first, PairVector second) {
+#if HWY_TARGET == HWY_AVX2
+    return {_mm256_permute4x64_epi64(_mm256_packs_epi32(first.raw, second.raw), 0b11011000)};
+#else
+    const hn::Half<Parts> half;
+    return hn::Combine(Parts(), hn::DemoteTo(half, second), hn::DemoteTo(half, first));
+#endif
+  }
 
   template <int Layers>
   static HWY_INLINE void interleave(const FloatVector (&layers)[Layers], std::int16_t* out) {
@@ -92,7 +118,7 @@ HWY_INLINE void keep_odd_subcarriers(int elements, Equalised values) {
   }
 }
 
-/// A stretch that starts within a vector takes all of it, so `out` needs kPadding before it too.
+/// A stretch that starts within a tile takes all of it, so `out` needs kPadding before it too.
 template <int Layers, bool Drifts>
 HWY_NOINLINE HWY_FLATTEN void equalise_layers(const Equaliser& equaliser, const DataElements& elements,
                                               Equalised out) {
@@ -103,20 +129,25 @@ HWY_NOINLINE HWY_FLATTEN void equalise_layers(const Equaliser& equaliser, const 
   for (Stretches stretches(equaliser.pdu, elements.first, elements.count); !stretches.done();) {
     const Stretch stretch = stretches.next();
     const int symbol = stretch.symbol;
-    const int lead = stretch.first_subcarrier & (kFloatLanes - 1);
+    const int lead = stretch.first_subcarrier & (kTileWidth - 1);
     const FloatVector noise = all(filter.noise[symbol]);
     scale.start_symbol(filter.noise[symbol], filter.correction[symbol]);
     for (int at = -lead; at < stretch.subcarriers;) {
       const int end = std::min(at + SampleWindow::kSubcarriers, stretch.subcarriers);
       Matching<Layers, Drifts> matching(filter, window, symbol, stretch.first_subcarrier + at, end - at);
-      // A vector ahead, since the processor does not look far enough to overlap two of these long steps.
-      Separated<Layers> layers = matching.next().solve(noise);
-      for (; at + kFloatLanes < end; at += kFloatLanes) {
-        const NormalEquations<Layers> next = matching.next();
-        scale.put(layers, out + at * Layers);
-        layers = next.solve(noise);
+      for (; at < end; at += kTileWidth, matching.next_tile()) {
+        if constexpr (Layers == 1 && kTileWidth > kFloatLanes) {
+          HWY_UNROLL(2)
+          for (int lane = 0; lane < kTileWidth; lane += 2 * kFloatLanes) {
+            scale.put(matching.equations_at(lane).solve(noise),
+                      matching.equations_at(lane + kFloatLanes).solve(noise), out + at + lane);
+          }
+        } else {
+          HWY_UNROLL(1)
+          for (int lane = 0; lane < kTileWidth; lane += kFloatLanes)
+            scale.put(matching.equations_at(lane).solve(noise), out + (at + lane) * Layers);
+        }
       }
-      scale.put(layers, out + at * Layers);
       at = end;
     }
     if (Layers <= 2 && stretch.elements < stretch.subcarriers)
@@ -143,7 +174,8 @@ HWY_NOINLINE void equalise_transformed(const Equaliser& equaliser, const DataEle
     FloatVector errors = all(0.0F);
     Matching<1, Drifts> matching(filter, window, stretch.symbol, 0, row);
     for (int at = 0; at < row; at += kFloatLanes) {
-      const NormalEquations<1> heard = matching.next();
+      if (at > 0 && at % kTileWidth == 0) matching.next_tile();
+      const NormalEquations<1> heard = matching.equations_at(at % kTileWidth);
       const FloatVector weight = all(1.0F) / (heard.diagonal[0] + noise);
       const ComplexVector value = heard.right[0] * weight;
       hn::StoreInterleaved2(value.re, value.im, Floats(), reinterpret_cast<float*>(spread + at));

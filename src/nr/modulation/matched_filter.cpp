@@ -14,18 +14,21 @@ namespace ranpool::nr::HWY_NAMESPACE {
 namespace {
 
 /// The greatest for which no samples can overflow a 32-bit sum over the antennas.
-float tap_scale(const Track& track, int layers) {
+template <int Rows>
+HWY_INLINE float tap_scale(const Track& track) {
   const std::size_t plane = Track::plane_floats(track.subcarriers);
-  const int rows = layers * (track.drifts ? 2 : 1);
   FloatVector peak = all(1e-9F);
   for (int at = 0; at < track.subcarriers; at += kFloatLanes) {
     FloatVector sum = all(0.0F);
-    for (int antenna = 0; antenna < track.antennas; ++antenna) {
-      const float* own = track.channel(antenna) + at;
+    const float* own = track.planes + at;
+    HWY_UNROLL(4)
+    for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+      if (antenna % 3 != 0 && antenna == track.antennas) break;
       FloatVector most = all(0.0F);
-      for (int row = 0; row < rows; ++row, own += 2 * plane) {
+      for (int row = 0; row < Rows; ++row, own += 2 * plane) {
         const ComplexVector value = load(own, plane);
-        most = hn::Max(most, hn::Abs(value.re) + hn::Abs(value.im));
+        const FloatVector size = hn::Abs(value.re) + hn::Abs(value.im);
+        most = row == 0 ? size : hn::Max(most, size);
       }
       if (track.is_weighted) most *= hn::LoadU(Floats(), track.weights(antenna) + at);
       sum = hn::MulAdd(most, all(track.whitening[antenna]), sum);
@@ -39,8 +42,9 @@ float tap_scale(const Track& track, int layers) {
 /// For values of up to 22 bits.
 HWY_INLINE FloatVector rounded(FloatVector value) { return value + all(0x1.8p23F) - all(0x1.8p23F); }
 
+/// Returns the taps' scale.
 template <int Layers, bool Drifts>
-void write_tiles(const Track& track, float scale, MatchedFilter::Row* rows) {
+float write_tiles(const Track& track, MatchedFilter::Row* rows) {
   constexpr MatchedFilter::Tile kTile{Layers, Drifts};
   constexpr int kWidth = MatchedFilter::Row::kSubcarriers;
   const std::size_t plane = Track::plane_floats(track.subcarriers);
@@ -49,6 +53,7 @@ void write_tiles(const Track& track, float scale, MatchedFilter::Row* rows) {
   const int subcarriers = track.subcarriers;
   const float* planes = track.planes;
   const float* weights = track.is_weighted ? track.weights(0) : nullptr;
+  const float scale = tap_scale<Layers * kTile.tap_terms()>(track);
   PerAntenna to_tap{};
   PerAntenna to_channel{};
   for (int antenna = 0; antenna < antennas; ++antenna) {
@@ -81,7 +86,9 @@ void write_tiles(const Track& track, float scale, MatchedFilter::Row* rows) {
       const float* own = planes + antenna * antenna_stride + at;
       HWY_UNROLL(8)
       for (int index = 0; index < Layers * kTerms; ++index, own += 2 * plane) {
-        taps[index] = {rounded(get(own) * forth), rounded(get(own + plane) * forth)};
+        taps[index] = {get(own) * forth, get(own + plane) * forth};
+        // One layer's condition number is 1.
+        if constexpr (Layers > 1) taps[index] = {rounded(taps[index].re), rounded(taps[index].im)};
         put(hn::BitCast(Floats(), narrow(taps[index].re, taps[index].im)), kTile.tap(antenna, 0, index));
       }
       HWY_UNROLL(8)
@@ -103,6 +110,7 @@ void write_tiles(const Track& track, float scale, MatchedFilter::Row* rows) {
     HWY_UNROLL(48)
     for (int row = 0; row < kEntries; ++row) put(gram[row], row);
   }
+  return scale;
 }
 
 template <bool Drifts>
@@ -112,14 +120,13 @@ constexpr std::array kWriters = {write_tiles<1, Drifts>, write_tiles<2, Drifts>,
 }  // namespace
 
 void match_track(const Track& track, int layers, MatchedFilter& out) {
-  const float scale = tap_scale(track, layers);
+  const float scale = (track.drifts ? kWriters<true> : kWriters<false>)[layers - 1](track, out.rows);
   out.antennas = track.antennas;
   out.tile = {layers, track.drifts};
   for (int symbol = 0; symbol < kGridSymbols; ++symbol) out.noise[symbol] = scale * track.noise[symbol];
   out.is_weighted = track.is_weighted;
   out.time = track.time;
   out.correction = track.correction;
-  (track.drifts ? kWriters<true> : kWriters<false>)[layers - 1](track, scale, out.rows);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE

@@ -6,27 +6,13 @@
 #define RANPOOL_NR_MODULATION_MATCHING_INL_H
 #endif
 
+#include "nr/coding/lanes-inl.h"
 #include "nr/modulation/matched_filter.h"
 #include "nr/modulation/pusch_samples.h"
 #include "nr/modulation/separation-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
-
-/// Adds the product of the real parts and that of the imaginary ones.
-HWY_INLINE PairVector add_dot(PairVector sum, PairVector a, PairVector b) {
-#if HWY_TARGET == HWY_AVX3_DL
-  // Highway 1.0 tests the processor for this instruction, but does not tell the compiler.
-  asm("vpdpwssd %2, %1, %0" : "+v"(sum.raw) : "v"(a.raw), "v"(b.raw));
-  return sum;
-#elif HWY_TARGET == HWY_AVX3
-  return sum + PairVector{_mm512_madd_epi16(a.raw, b.raw)};
-#elif HWY_TARGET == HWY_AVX2
-  return sum + PairVector{_mm256_madd_epi16(a.raw, b.raw)};
-#else
-  return sum + real_parts(a) * real_parts(b) + imaginary_parts(a) * imaginary_parts(b);
-#endif
-}
 
 /// Times -j.
 HWY_INLINE PairVector turned_back(PairVector samples) {
@@ -40,22 +26,28 @@ HWY_INLINE PairVector turned_back(PairVector samples) {
 #endif
 }
 
-/// Gives the normal equations of one vector of subcarriers after another.
+/// Gives the normal equations of one tile after another.
 template <int Layers, bool Drifts>
 class Matching {
  public:
-  /// For `count` subcarriers, of which the `first` starts a vector.
+  /// For `count` subcarriers, of which the `first` starts a tile.
   HWY_INLINE Matching(const MatchedFilter& filter, SampleWindow& window, int symbol, unsigned first,
                       unsigned count)
       : samples_(window.read(symbol, first, count)),
         ahead_(window.ahead_of(symbol, first)),
         antennas_(filter.antennas),
-        lane_(first % kWidth),
         tile_(filter.rows + first / kWidth * kTile.rows(antennas_)),
-        step_(ahead_.prb_bytes * kFloatLanes / kSubcarriersPerPrb),
+        step_(ahead_.prb_bytes * kWidth / kSubcarriersPerPrb),
         time_(all(filter.time[symbol])) {}
 
-  HWY_INLINE NormalEquations<Layers> next() {
+  /// For the vector that starts at `lane` of the tile.
+  HWY_INLINE NormalEquations<Layers> equations_at(int lane) const {
+    const auto get = [&](int row) HWY_ATTR { return hn::Load(Floats(), &tile_[row].values[lane]); };
+    const auto gram = [&](int row, int column) HWY_ATTR {
+      const int first = kTile.gram(row, column, 0);
+      if constexpr (!Drifts) return get(first);
+      return hn::MulAdd(hn::MulAdd(get(first + 2), time_, get(first + 1)), time_, get(first));
+    };
     constexpr int kTerms = kTile.tap_terms();
     // By layer and term.
     PairVector re[Layers * kTerms];
@@ -65,17 +57,19 @@ class Matching {
     HWY_UNROLL(4)
     for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
       if (antenna % 3 != 0 && antenna == antennas_) break;
-      const PairVector sample = load_pairs(samples_ + antenna * SampleWindow::kStride);
+      PairVector sample = load_pairs(samples_ + antenna * SampleWindow::kStride + lane);
+      pin(sample);
       // A few lines at a time hide behind the arithmetic, where a burst would wait for the cache's few
-      // buffers. NOLINTNEXTLINE(performance-no-int-to-ptr)
-      __builtin_prefetch(reinterpret_cast<const void*>(ahead_.address + antenna * ahead_.antenna_bytes), 0,
-                         2);
-      const PairVector turned = turned_back(sample);
+      // buffers.
+      const std::uintptr_t wanted = ahead_.address + antenna * ahead_.antenna_bytes;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      if (lane == 0) __builtin_prefetch(reinterpret_cast<const void*>(wanted), 0, 2);
       HWY_UNROLL(8)
       for (int index = 0; index < Layers * kTerms; ++index) {
         const PairVector tap = hn::BitCast(Pairs(), get(kTile.tap(antenna, 0, index)));
         re[index] = add_dot(re[index], sample, tap);
-        im[index] = add_dot(im[index], turned, tap);
+        im[index] = Layers * kTerms == 1 ? add_dot(im[index], sample, turned_forth(tap))
+                                         : add_dot(im[index], turned_back(sample), tap);
       }
     }
     const auto sum = [&](int index) HWY_ATTR {
@@ -90,29 +84,22 @@ class Matching {
       for (int other = 0; other < layer; ++other)
         equations.below[layer][other] = {gram(layer, other), gram(other, layer)};
     }
-    samples_ += kFloatLanes;
-    ahead_.address += step_;
-    lane_ = (lane() + kFloatLanes) % kWidth;
-    if (lane_ == 0) tile_ += kTile.rows(antennas_);
     return equations;
+  }
+
+  HWY_INLINE void next_tile() {
+    samples_ += kWidth;
+    ahead_.address += step_;
+    tile_ += kTile.rows(antennas_);
   }
 
  private:
   static constexpr MatchedFilter::Tile kTile{Layers, Drifts};
   static constexpr unsigned kWidth = MatchedFilter::Row::kSubcarriers;
 
-  HWY_INLINE unsigned lane() const { return kFloatLanes == kWidth ? 0 : lane_; }
-  HWY_INLINE FloatVector get(int row) const { return hn::Load(Floats(), &tile_[row].values[lane()]); }
-  HWY_INLINE FloatVector gram(int row, int column) const {
-    const int first = kTile.gram(row, column, 0);
-    if constexpr (!Drifts) return get(first);
-    return hn::MulAdd(hn::MulAdd(get(first + 2), time_, get(first + 1)), time_, get(first));
-  }
-
   const Iq* samples_;
   PuschSamples::Location ahead_;
   int antennas_;
-  unsigned lane_;
   const MatchedFilter::Row* tile_;
   std::size_t step_;
   FloatVector time_;

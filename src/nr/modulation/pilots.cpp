@@ -16,57 +16,79 @@ namespace {
 
 constexpr int kStride = PilotReadings::kStride;
 
-// Each of these gives a vector of what was sent in one of the pattern's symbols, over its power.
-
-class GoldPilots {
+/// What was sent in each of the pattern's symbols, worked out once for all antennas.
+class SentPilots {
  public:
-  GoldPilots(const PuschPdu& pdu, const PilotPattern& pattern)
-      : scale_(0.5F / (pdu.has_data_beside_pilots() ? unit_level(2) : kPilotLevel)) {
-    for (int index = 0; index < pattern.count; ++index)
-      bits_[index].generate(pdu, pattern.symbols[index], pdu.rb_start, pdu.rb_size);
+  SentPilots(const PuschPdu& pdu, const PilotPattern& pattern) {
+    const int count = pdu.rb_size * kPilotsPerPrb;
+    if (pdu.transform_precoding) {
+      constexpr float kUnit = 16384;
+      scale_ = unit_level(2) / (kPilotLevel * kUnit);
+      std::array<float, 2 * kStride> values;
+      low_papr_sequence(pdu.dmrs_scrambling_id % 30, count, values.data(), kStride);
+      for (int index = 0; index < pattern.count; ++index) {
+        fill(index, count, [&](int pilot) HWY_ATTR {
+          const ComplexVector value = load(&values[pilot], kStride) * all(kUnit);
+          return hn::BitCast(Pairs(), narrow(value.re, value.im));
+        });
+      }
+      return;
+    }
+    scale_ = 0.5F / (pdu.has_data_beside_pilots() ? unit_level(2) : kPilotLevel);
+    for (int index = 0; index < pattern.count; ++index) {
+      PilotBits bits;
+      bits.generate(pdu, pattern.symbols[index], pdu.rb_start, pdu.rb_size);
+      fill(index, count, [&](unsigned pilot) HWY_ATTR {
+        const auto negation = [&](int plane) HWY_ATTR {
+          const std::uint64_t word = bits.plane(plane)[pilot / 64] >> pilot % 64;
+          return hn::IfThenElseZero(hn::LoadMaskBits(Pairs(), reinterpret_cast<const std::uint8_t*>(&word)),
+                                    hn::Set(Pairs(), static_cast<std::int32_t>(0xFFFEU << 16 * plane)));
+        };
+        return hn::Xor3(hn::Set(Pairs(), 0x00010001), negation(0), negation(1));
+      });
+    }
   }
 
-  HWY_INLINE ComplexVector at(int index, int pilot) const {
-    const auto signs = [&](int plane) HWY_ATTR {
-      const std::uint64_t word = bits_[index].plane(plane)[pilot / 64] >> pilot % 64;
-      return hn::IfThenElse(hn::LoadMaskBits(Floats(), reinterpret_cast<const std::uint8_t*>(&word)),
-                            all(-scale_), all(scale_));
+  /// A vector of samples over the pilots that they carried. Past the last pilot it is 0.
+  HWY_INLINE ComplexVector reading(PairVector samples, int index, int pilot) const {
+    const auto part = [&](int offset) HWY_ATTR {
+      const PairVector sent = hn::Load(Pairs(), &values_[index][2 * pilot + offset]);
+      return hn::ConvertTo(Floats(), add_dot(hn::Zero(Pairs()), samples, sent)) * all(scale_);
     };
-    return {signs(0), signs(1)};
+    return {part(0), part(kFloatLanes)};
   }
 
  private:
+  template <class Sent>
+  HWY_INLINE void fill(int index, int count, Sent sent_at) {
+    for (int pilot = 0; pilot < count; pilot += kFloatLanes) {
+      const PairVector sent =
+          hn::IfThenElseZero(hn::FirstN(Pairs(), std::min(count - pilot, kFloatLanes)), sent_at(pilot));
+      hn::Store(sent, Pairs(), &values_[index][2 * pilot]);
+      hn::Store(turned_forth(sent), Pairs(), &values_[index][2 * pilot + kFloatLanes]);
+    }
+  }
+
   float scale_;
-  std::array<PilotBits, kMaxPilotSymbols> bits_;
-};
-
-class LowPaprPilots {
- public:
-  explicit LowPaprPilots(const PuschPdu& pdu) {
-    low_papr_sequence(pdu.dmrs_scrambling_id % 30, pdu.rb_size * kPilotsPerPrb, values_.data(), kStride);
-  }
-
-  HWY_INLINE ComplexVector at(int /*index*/, int pilot) const {
-    return load(&values_[pilot], kStride) * all(unit_level(2) / kPilotLevel);
-  }
-
- private:
-  std::array<float, 2 * kStride> values_;
+  /// A vector of Iq, and then the same times j.
+  alignas(64) std::array<std::array<std::int32_t, 2 * kStride>, kMaxPilotSymbols> values_;
 };
 
 struct Subcarriers {
-  ComplexVector even;
-  ComplexVector odd;
+  PairVector even;
+  PairVector odd;
 };
 
-/// For a vector of pilots, of which there are `count` in all.
-HWY_INLINE Subcarriers load_subcarriers(const Iq* symbol, int pilot, int count) {
-  const Pairs d;
+/// For a vector of pilots.
+HWY_INLINE Subcarriers load_subcarriers(const Iq* symbol, int pilot) {
   const auto low = load_pairs(symbol + 2 * pilot);
   const auto high = load_pairs(symbol + 2 * pilot + kFloatLanes);
-  const auto inside = hn::FirstN(d, std::min(count - pilot, kFloatLanes));
-  return {widen(hn::IfThenElseZero(inside, hn::ConcatEven(d, high, low))),
-          widen(hn::IfThenElseZero(inside, hn::ConcatOdd(d, high, low)))};
+  return {hn::ConcatEven(Pairs(), high, low), hn::ConcatOdd(Pairs(), high, low)};
+}
+
+HWY_INLINE FloatVector power_of(PairVector samples) {
+  // The greatest wraps to its negative.
+  return hn::Abs(hn::ConvertTo(Floats(), add_dot(hn::Zero(Pairs()), samples, samples)));
 }
 
 /// Each pilot symbol's part in the early and the late one.
@@ -83,9 +105,10 @@ Fold fold_of(const PilotPattern& pattern) {
 }
 
 /// `offset` leads from the first antenna's even subcarriers to these pilots. Two symbols need no `fold`.
-template <bool Folds, class Sent>
-HWY_INLINE void read_group(const PilotPattern& pattern, const PilotSamples& samples, std::size_t offset,
-                           const Sent& sent, const Fold& fold, int count, PilotReadings& out) {
+template <bool Folds, bool MayBeFlat>
+HWY_NOINLINE HWY_FLATTEN void read_group(const PilotPattern& pattern, const PilotSamples& samples,
+                                         std::size_t offset, const SentPilots& sent, const Fold& fold,
+                                         int count, PilotReadings& HWY_RESTRICT out) {
   FloatVector position = hn::Iota(Floats(), 0.5F * (1 - count));
   FloatVector empty = all(0.0F);
   FloatVector energy = empty;
@@ -97,13 +120,14 @@ HWY_INLINE void read_group(const PilotPattern& pattern, const PilotSamples& samp
   const FloatVector half_gain = all(pattern.gain / 2);
   const auto symbol_of = [&](int index) HWY_ATTR { return samples.symbols[pattern.symbols[index]] + offset; };
   const std::array<const Iq*, 2> two = {symbol_of(0), Folds ? nullptr : symbol_of(1)};
-  for (int at = 0; at < count; at += kFloatLanes, position += all(float{kFloatLanes})) {
+  int at = 0;
+  for (; at < count; at += kFloatLanes, position += all(float{kFloatLanes})) {
     // As on two empty elements.
     FloatVector between = all(0.0F);
     const auto reading = [&](int index) HWY_ATTR {
-      const Subcarriers heard = load_subcarriers(Folds ? symbol_of(index) : two[index], at, count);
-      between = add_power(between, heard.odd);
-      return correlation(heard.even, sent.at(index, at));
+      const Subcarriers heard = load_subcarriers(Folds ? symbol_of(index) : two[index], at);
+      between = index == 0 ? power_of(heard.odd) : between + power_of(heard.odd);
+      return sent.reading(heard.even, index, at);
     };
     ComplexVector early = reading(0);
     ComplexVector late = Folds ? early * all(fold[0][1]) : reading(1);
@@ -116,6 +140,7 @@ HWY_INLINE void read_group(const PilotPattern& pattern, const PilotSamples& samp
       }
       between *= all(2.0F / pattern.count);
     }
+    between = hn::IfThenElseZero(hn::FirstN(Floats(), std::min(count - at, kFloatLanes)), between);
     hn::Store(between * all(0.5F), Floats(), &out.empty[at]);
     store(early, out.symbol(0) + at, kStride);
     store(late, out.symbol(1) + at, kStride);
@@ -131,13 +156,17 @@ HWY_INLINE void read_group(const PilotPattern& pattern, const PilotSamples& samp
     const FloatVector noise = hn::MulAdd(apart_power, half_gain, between);
     noise_squares = hn::MulAdd(noise, noise, noise_squares);
   }
+  for (int past = 0; past < kMaxFloatLanes; past += kFloatLanes) {
+    for (int symbol = 0; symbol < 2; ++symbol) store(all(Complex()), out.symbol(symbol) + at + past, kStride);
+  }
   out.count = count;
   out.empty_noise = total(empty) / (2 * count);
+  out.energy = total(energy) / 4;
+  out.change_energy = total(change_energy) / 4;
+  if constexpr (!MayBeFlat) return;
   out.sum = total(sum) / 2.0F;
   out.moment = total(moment) / 2.0F;
-  out.energy = total(energy) / 4;
   out.change = total(change) / 2.0F;
-  out.change_energy = total(change_energy) / 4;
   out.noise_squares = total(noise_squares);
 }
 
@@ -146,7 +175,7 @@ HWY_INLINE void read_group(const PilotPattern& pattern, const PilotSamples& samp
 float noise_among_readings(const PilotPattern& pattern, const PilotReadings& readings) {
   const int lag = pattern.combs();
   const float one = 1;
-  const Complex sum = autocorrelation({&readings, 1}, &one, lag);
+  const Complex sum = autocorrelations({&readings, 1}, &one, std::array{lag})[0];
   const Complex turn = power(sum) > 0 ? sum / std::abs(sum) : 1;
   const int count = readings.count - 2 * lag;
   FloatVector energy = all(0.0F);
@@ -164,19 +193,16 @@ float noise_among_readings(const PilotPattern& pattern, const PilotReadings& rea
          (pattern.count == 1 ? by_band : std::min(by_band, 2 * readings.change_energy / readings.count));
 }
 
-template <class Sent>
-HWY_INLINE void read_antennas(const PuschPdu& pdu, const PilotPattern& pattern, const PilotSamples& samples,
-                              const Sent& sent, PilotReadings* out) {
+HWY_NOINLINE void read_antennas(const PuschPdu& pdu, const PilotPattern& pattern, const PilotSamples& samples,
+                                PilotReadings* out) {
+  const SentPilots sent(pdu, pattern);
   const int count = pdu.rb_size * kPilotsPerPrb;
   const Fold fold = pattern.count == 2 ? Fold{} : fold_of(pattern);
+  auto read = samples.antennas == 1 ? read_group<false, true> : read_group<false, false>;
+  if (pattern.count != 2) read = read_group<true, true>;
   for (int antenna = 0; antenna < samples.antennas; ++antenna) {
     for (int group = 0; group < pattern.groups(); ++group, ++out) {
-      const std::size_t offset = antenna * samples.antenna_stride + group;
-      if (pattern.count == 2) {
-        read_group<false>(pattern, samples, offset, sent, fold, count, *out);
-      } else {
-        read_group<true>(pattern, samples, offset, sent, fold, count, *out);
-      }
+      read(pattern, samples, antenna * samples.antenna_stride + group, sent, fold, count, *out);
       if (!pattern.has_empty) out->empty_noise = noise_among_readings(pattern, *out);
     }
   }
@@ -205,9 +231,10 @@ SymbolMask silent_symbols(const PilotPattern& pattern, const PilotSamples& sampl
     for (int antenna = 0; antenna < samples.antennas; ++antenna) {
       const Iq* symbol = samples.symbols[pattern.symbols[index]] + antenna * samples.antenna_stride;
       for (int at = 0; at < count; at += kFloatLanes) {
-        const Subcarriers heard = load_subcarriers(symbol, at, count);
-        even = add_power(even, heard.even);
-        odd = add_power(odd, heard.odd);
+        const Subcarriers heard = load_subcarriers(symbol, at);
+        const auto inside = hn::FirstN(Floats(), std::min(count - at, kFloatLanes));
+        even += hn::IfThenElseZero(inside, power_of(heard.even));
+        odd += hn::IfThenElseZero(inside, power_of(heard.odd));
       }
     }
     pilots[index] = total(even);
@@ -228,11 +255,7 @@ SymbolMask silent_symbols(const PilotPattern& pattern, const PilotSamples& sampl
 }  // namespace
 
 void read_heard(const PuschPdu& pdu, const PilotSamples& samples, PilotPattern& pattern, PilotReadings* out) {
-  if (pdu.transform_precoding) {
-    read_antennas(pdu, pattern, samples, LowPaprPilots(pdu), out);
-  } else {
-    read_antennas(pdu, pattern, samples, GoldPilots(pdu, pattern), out);
-  }
+  read_antennas(pdu, pattern, samples, out);
   if (!may_have_silence(pattern, {out, static_cast<std::size_t>(samples.antennas * pattern.groups())}))
     return;
   const SymbolMask silent = silent_symbols(pattern, samples, out->count);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <span>
 
@@ -58,22 +59,28 @@ struct PilotReadings {
   /// The noise power on one resource element, by the empty subcarriers, whatever the channel does. Where
   /// there are none it is a first guess, by how neighbouring readings differ.
   float empty_noise = 0;
-  /// Of the two symbols' mean: the sum, the sum weighted by the distance above the middle, and the energy.
+  /// Of the two symbols' mean, and of half their difference.
+  float energy = 0;
+  float change_energy = 0;
+  /// The next four tell a flat channel, and so are set only for a lone antenna. Of that mean: the sum, and
+  /// the sum weighted by the distance above the middle. Of that half: the sum.
   Complex sum;
   Complex moment;
-  float energy = 0;
-  /// Of half the two symbols' difference.
   Complex change;
-  float change_energy = 0;
   /// The sum of the squares of each pilot's noise energy: on its two empty elements and in that difference.
   float noise_squares = 0;
-  /// The early symbol's real and imaginary parts, then the late one's, each kStride long.
+  /// The early symbol's real and imaginary parts, then the late one's, each kStride long. Zeros fill the last
+  /// vector, and kMaxFloatLanes more.
   alignas(64) std::array<float, 4 * kStride> planes;
   /// The mean power on the subcarrier above each pilot.
   alignas(64) std::array<float, kStride> empty;
 
   float* symbol(int index) { return &planes[2 * index * kStride]; }
   const float* symbol(int index) const { return &planes[2 * index * kStride]; }
+  void end_in_zeros() {
+    for (int plane = 0; plane < 4; ++plane)
+      std::fill_n(&planes[plane * kStride + count], 2 * kMaxFloatLanes, 0.0F);
+  }
   float mean_power() const { return (energy + change_energy) / count; }
 };
 

@@ -7,6 +7,8 @@
 #define RANPOOL_NR_MODULATION_PROJECTION_INL_H
 #endif
 
+#include <cstring>
+
 #include "nr/modulation/channel_modes.h"
 #include "nr/modulation/complex-inl.h"
 #include "nr/modulation/tracker.h"
@@ -56,49 +58,79 @@ class Projection {
       windows.count = at == 0 ? count - longer : longer;
       windows.coefficients = memory;
       memory += windows.count * groups.size() * combs * kWindowFloats;
-      windows.used = 1;
-      while (windows.used < kModes && 2 * snr * windows.modes->energy[windows.used] > kLeastModeSnr)
-        ++windows.used;
-      for (int mode = 0; mode < windows.used; mode += kFloatLanes)
-        combs == 1 ? project<1>(groups, whitening, mode, windows)
-                   : project<2>(groups, whitening, mode, windows);
+      windows.used = count_standing_out(*windows.modes, snr);
+      for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
+        static constexpr std::array kKernels = {project<1, 1>, project<1, 2>, project<2, 1>, project<2, 2>};
+        const bool is_full = windows.used - mode > kFloatLanes / 2;
+        kKernels[2 * (combs - 1) + (is_full ? 1 : 0)](groups, whitening, mode, windows);
+      }
     }
   }
 
   std::span<const Windows> lengths() const { return {windows_.data(), static_cast<std::size_t>(lengths_)}; }
 
  private:
-  template <int Combs>
-  static void project(std::span<const PilotReadings> groups, const float* whitening, int mode,
-                      Windows& windows) {
+  static int count_standing_out(const ChannelModes& modes, float snr) {
+    std::size_t count = 0;
+    for (int mode = 0; mode < kModes; mode += kFloatLanes)
+      count += hn::CountTrue(Floats(),
+                             all(2 * snr) * hn::Load(Floats(), &modes.energy[mode]) > all(kLeastModeSnr));
+    return std::max(static_cast<int>(count), 1);
+  }
+
+  /// Two floats, over and over.
+  static HWY_INLINE FloatVector all_pairs(const float* two) {
+    std::uint64_t both = 0;
+    std::memcpy(&both, two, sizeof both);
+    return hn::BitCast(Floats(), hn::Set(hn::Repartition<std::uint64_t, Floats>(), both));
+  }
+
+  /// On to one or two `Halves` of a vector of modes. Each mode has two lanes, for the even and the odd
+  /// pilots, which are the two combs if there are two.
+  template <int Combs, int Halves>
+  static HWY_NOINLINE HWY_FLATTEN void project(std::span<const PilotReadings> groups, const float* whitening,
+                                               int mode, Windows& windows) {
     const int pilots = windows.prbs * kPilotsPerPrb;
-    const float* values = &windows.modes->at_pilots[mode];
+    const float* values = &windows.modes->at_pilots[2 * mode];
     float* out = windows.coefficients + mode;
     FloatVector energy = all(0.0F);
     ComplexVector cross = all(Complex());
     for (int window = 0; window < windows.count; ++window) {
       for (std::size_t group = 0; group < groups.size(); ++group) {
         const float* readings = groups[group].symbol(0) + windows.first_prb * kPilotsPerPrb + window * pilots;
-        const auto reading = [readings](int symbol, int at) HWY_ATTR {
-          const float* re = readings + 2 * symbol * PilotReadings::kStride + at;
-          return ComplexVector{all(re[0]), all(re[PilotReadings::kStride])};
-        };
-        // Even and odd pilots apart: they are the two combs, and with one comb more additions are in flight.
-        ComplexVector sums[2][2] = {{all(Complex()), all(Complex())}, {all(Complex()), all(Complex())}};
-        for (int at = 0; at < pilots; at += 2) {
-          for (int odd = 0; odd < 2; ++odd) {
-            const FloatVector value = hn::Load(Floats(), values + (Combs == 1 ? at + odd : at >> 1) * kModes);
-            sums[0][odd] = add_product(sums[0][odd], reading(0, at + odd), value);
-            sums[1][odd] = add_product(sums[1][odd], reading(1, at + odd), value);
+        // By plane. With one half, the pilots take turns at three sums, so that more additions are in flight.
+        constexpr int kSums = Halves == 1 ? 3 : 2;
+        FloatVector sums[4][kSums];
+        for (auto& own : sums) {
+          for (FloatVector& sum : own) sum = all(0.0F);
+        }
+        const float* modes = values;
+        for (const float* end = readings + pilots; readings != end;) {
+          HWY_UNROLL(3)
+          for (int pair = 0; pair < kPilotsPerPrb / 2; ++pair, readings += 2, modes += 2 * kModes) {
+            HWY_UNROLL(4)
+            for (int plane = 0; plane < 4; ++plane) {
+              const FloatVector reading = all_pairs(readings + plane * PilotReadings::kStride);
+              HWY_UNROLL(2)
+              for (int half = 0; half < Halves; ++half) {
+                FloatVector& sum = sums[plane][Halves == 1 ? pair : half];
+                sum = hn::MulAdd(reading, hn::Load(Floats(), modes + half * kFloatLanes), sum);
+              }
+            }
           }
         }
+        HWY_UNROLL(2)
         for (int comb = 0; comb < Combs; ++comb, out += kWindowFloats) {
-          const auto sum_in = [&](int symbol) HWY_ATTR {
-            return (Combs == 1 ? sums[symbol][0] + sums[symbol][1] : sums[symbol][comb]) *
-                   all(whitening[group]);
+          const auto sum_in = [&](int plane) HWY_ATTR {
+            const FloatVector* own = sums[plane];
+            const FloatVector low = Halves == 1 ? own[0] + own[1] + own[kSums - 1] : own[0];
+            const FloatVector high = Halves == 1 ? all(0.0F) : own[1];
+            const FloatVector each[] = {hn::ConcatEven(Floats(), high, low),
+                                        hn::ConcatOdd(Floats(), high, low)};
+            return (Combs == 1 ? each[0] + each[1] : each[comb]) * all(whitening[group]);
           };
-          const ComplexVector early = sum_in(0);
-          const ComplexVector late = sum_in(1);
+          const ComplexVector early = {sum_in(0), sum_in(1)};
+          const ComplexVector late = {sum_in(2), sum_in(3)};
           store(early, out, kModes);
           store(late, out + 2 * kModes, kModes);
           energy = add_power(add_power(energy, early), late);

@@ -66,7 +66,8 @@ PuschReceiver::PuschReceiver(const PuschCapability& capability)
       planes_(capability.transmissions * transmission_bytes_),
       soft_bits_(capability.transmissions) {}
 
-const Equaliser& PuschReceiver::estimate(const PuschPdu& pdu, const PuschSamples& samples, void* memory) {
+const Equaliser& PuschReceiver::estimate(const PuschPdu& pdu, const PuschSamples& samples, void* memory,
+                                         bool doubts_antennas) {
   const int prbs = pdu.rb_size;
   PilotSamples pilots;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   int rows = 0;
@@ -81,7 +82,7 @@ const Equaliser& PuschReceiver::estimate(const PuschPdu& pdu, const PuschSamples
   Iq* out = samples_.data();
   for (SymbolMask left = pdu.dmrs_symb_pos; left != 0; left &= left - 1, out += pdu.subcarriers())
     samples.read(std::countr_zero(left) * prbs, prbs, 0, out, pilots.antenna_stride);
-  const GridStrip strip = pilots.antennas == kMaxAntennas && pdu.nr_of_layers == 1
+  const GridStrip strip = doubts_antennas && can_tell_false_antenna(pdu, pilots.antennas)
                               ? read_strip(pdu, samples, &samples_[kMaxAntennas * pilots.antenna_stride])
                               : GridStrip{};
   return estimator_.estimate(pdu, pilots, strip, samples.quantisation(), memory);

@@ -26,7 +26,13 @@ class PuschReceiver {
   explicit PuschReceiver(const PuschCapability& capability);
 
   /// `memory` is `Equaliser::bytes` long and aligned to 64. It holds the result, which must not be moved.
-  const Equaliser& estimate(const PuschPdu& pdu, const PuschSamples& samples, void* memory);
+  /// Unless it `doubts_antennas`, one whose pilots are sound is trusted, without a look at its data.
+  const Equaliser& estimate(const PuschPdu& pdu, const PuschSamples& samples, void* memory,
+                            bool doubts_antennas = true);
+  /// Whether doubt can make a difference.
+  static bool can_tell_false_antenna(const PuschPdu& pdu, int antennas) {
+    return antennas == kMaxAntennas && pdu.nr_of_layers == 1;
+  }
 
   /// Demaps one code block from each of a block's `receptions`, oldest first, and has `decoder` combine them.
   /// `block` is as for Decoder::decode. The decoder is called again if it failed on a symbol that turns out

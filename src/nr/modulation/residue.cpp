@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <optional>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "nr/modulation/residue.cpp"
@@ -149,52 +148,52 @@ HWY_FLATTEN void add_agreement(const Track& track, const GridStrip& strip, int a
   }
 }
 
-}  // namespace
-
-HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* groups, const Track& track,
-                            int antenna, const Tracker::Result& fit, PilotResidue& out) {
+template <bool OneLayer, bool Drifts>
+HWY_FLATTEN void write_residue(const PilotPattern& pattern, const PilotReadings* groups, const Track& track,
+                               int antenna, const Tracker::Result& fit, PilotResidue& HWY_RESTRICT out) {
   const PilotReadings& readings = groups[0];
   const std::size_t plane = Track::plane_floats(track.subcarriers);
   const float* channel = track.channel(antenna);
   const std::size_t layer_stride = track.channel(antenna, 1) - channel;
-  const bool drifts = track.drifts;
-  const int layers = pattern.layers;
+  const int count = readings.count;
+  const int layers = OneLayer ? 1 : pattern.layers;
   const bool has_empty = pattern.has_empty;
   const float unwhitening = 1 / track.whitening[antenna];
-  const ComplexVector early_turn = all(std::conj(fit.half_turn) * unwhitening);
-  const ComplexVector late_turn = all(fit.half_turn * unwhitening);
+  const ComplexVector less_turn = all(-fit.half_turn * unwhitening);
   // A filter takes in some of the noise too, and most of it where layers share their pilots.
   const float noise_left = std::max(1 - fit.unknown_share, layers == 1 ? 0.5F : 0.1F);
   const FloatVector scale = all(pattern.gain / (2 * pattern.independent() * noise_left));
-  std::optional<Ramp> ramp;
-  if (fit.ramp != 0) ramp.emplace(-fit.ramp);
+  const bool ramps = fit.ramp != 0;
+  Ramp ramp = ramps ? Ramp(-fit.ramp) : Ramp();
   FloatVector fitted = all(0.0F);
   FloatVector sum = fitted;
   FloatVector peak = fitted;
   FloatVector least_power = all(INFINITY);
   alignas(64) float both[PilotReadings::kStride];
-  for (int at = 0; at < readings.count; at += kFloatLanes) {
-    const auto inside = hn::FirstN(Floats(), std::min(readings.count - at, kFloatLanes));
-    const ComplexVector back = ramp ? ramp->next() : all(Complex(1));
+  for (int at = 0; at < count; at += kFloatLanes) {
+    const auto inside = hn::FirstN(Floats(), std::min(count - at, kFloatLanes));
+    const ComplexVector back = ramps ? ramp.next() : all(Complex());
     FloatVector power = all(0.0F);
     const auto level_in = [&](int group) HWY_ATTR {
+      // Past the last pilot it is 0, as the readings are.
       const auto at_pilots = [&](const float* first) HWY_ATTR {
         first += 2 * group * layer_stride + 2 * at + group;
-        const ComplexVector own = load_at_pilots(first, plane);
-        if (layers == 1) return own * back;
-        return add_product(own, load_at_pilots(first + layer_stride, plane),
-                           hn::OddEven(all(-1.0F), all(1.0F))) *
-               back;
+        ComplexVector own = load_at_pilots(first, plane);
+        if (!OneLayer)
+          own = add_product(own, load_at_pilots(first + layer_stride, plane),
+                            hn::OddEven(all(-1.0F), all(1.0F)));
+        own = {hn::IfThenElseZero(inside, own.re), hn::IfThenElseZero(inside, own.im)};
+        fitted = add_power(fitted, own);
+        return ramps ? own * back : own;
       };
       const ComplexVector mean = at_pilots(channel);
-      const ComplexVector drift = drifts ? at_pilots(channel + 2 * plane) : all(Complex());
+      const ComplexVector drift = Drifts ? at_pilots(channel + 2 * plane) : mean;
       const ComplexVector early = load(groups[group].symbol(0) + at, PilotReadings::kStride);
       const ComplexVector late = load(groups[group].symbol(1) + at, PilotReadings::kStride);
-      const FloatVector left = add_power(add_power(all(0.0F), early - (mean - drift) * early_turn),
-                                         late - (mean + drift) * late_turn);
       power += add_power(add_power(all(0.0F), early), late) * all(layers > 2 ? 0.25F : 0.5F);
-      fitted += hn::IfThenElseZero(inside, add_power(add_power(all(0.0F), mean), drift));
-      return hn::IfThenElseZero(inside, left * scale);
+      const ComplexVector early_left = add_correlation(early, Drifts ? mean - drift : mean, less_turn);
+      const ComplexVector late_left = add_product(late, Drifts ? mean + drift : mean, less_turn);
+      return add_power(add_power(all(0.0F), early_left), late_left) * scale;
     };
     const FloatVector level = level_in(0);
     FloatVector above = has_empty ? hn::Load(Floats(), &readings.empty[at]) : level;
@@ -224,6 +223,15 @@ HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* gr
         hn::Max(most, hn::IfThenElseZero(hn::FirstN(Floats(), std::min(starts - at, kFloatLanes)), window));
   }
   out.most_in_a_prb = hn::GetLane(hn::MaxOfLanes(Floats(), most));
+}
+
+}  // namespace
+
+void residue_of(const PilotPattern& pattern, const PilotReadings* groups, const Track& track, int antenna,
+                const Tracker::Result& fit, PilotResidue& out) {
+  static constexpr std::array kKernels = {write_residue<false, false>, write_residue<false, true>,
+                                          write_residue<true, false>, write_residue<true, true>};
+  kKernels[(pattern.layers == 1 ? 2 : 0) + (track.drifts ? 1 : 0)](pattern, groups, track, antenna, fit, out);
 }
 
 int false_antenna_of(const PilotPattern& pattern, const Track& track, const GridStrip& strip) {

@@ -67,6 +67,7 @@ RobustTracker::Findings RobustTracker::refit(const PilotPattern& pattern,
     } else {
       copy_readings(groups[at], mended_[at]);
     }
+    mended_[at].end_in_zeros();
   }
   out.whitening = whitening_of(pattern, findings.noise, out.subcarriers / kSubcarriersPerPrb);
   Tracker::Result fit = tracker_.follow(pattern, std::span(mended_).first(groups.size()), out);
@@ -122,7 +123,8 @@ float RobustTracker::follow(const PilotPattern& pattern, std::span<PilotReadings
   };
   settle(false);
   const int suspect = find_false_antenna(pattern, out, strip);
-  if (suspect >= 0 && found.can_spare(suspect, out.subcarriers)) {
+  out.has_false_antenna = suspect >= 0 && found.can_spare(suspect, out.subcarriers);
+  if (out.has_false_antenna) {
     found.noise[suspect] = 0;
     settle(true);
   }

@@ -12,9 +12,9 @@ class RobustTracker {
   /// For up to so many layers.
   explicit RobustTracker(int layers);
 
-  /// Overwrites the readings. `quantisation` is as for Estimator::estimate. `strip` is needed only with four
-  /// antennas and one layer. `out.planes` is given, with room for `Track::floats`. Returns a layer's SNR with
-  /// the antennas combined, without what is disturbed.
+  /// Overwrites the readings. `quantisation` is as for Estimator::estimate. `strip` serves to find a false
+  /// antenna, and may be empty. `out.planes` is given, with room for `Track::floats`. Returns a layer's SNR
+  /// with the antennas combined, without what is disturbed.
   float follow(const PilotPattern& pattern, std::span<PilotReadings> groups, float quantisation,
                const GridStrip& strip, Track& out);
 

@@ -35,13 +35,21 @@ Prb sum_up(const PilotResidue& residue, int prb) {
   return {sums.level / kSubcarriersPerPrb, sums.peak, sums.power / kPilotsPerPrb};
 }
 
+float log_of(int prbs) {
+  static const auto kLogs = [] {
+    std::array<float, kMaxGridPrbs + 1> logs{};
+    for (int count = 1; count <= kMaxGridPrbs; ++count) logs[count] = std::log(static_cast<float>(count));
+    return logs;
+  }();
+  return kLogs[prbs];
+}
+
 /// How far above the noise a PRB's level and a subcarrier's must be. Chance passes each in about one block of
 /// a hundred, which costs time and little else. They are wider where a level rests on one sample
 /// instead of two, and where the odd subcarriers' are only copies.
 struct Limits {
   Limits(const PilotPattern& pattern, int prbs)
-      : prb(2.1F + 0.05F * std::log(static_cast<float>(prbs))),
-        spur(5.5F + 0.5F * std::log(static_cast<float>(prbs))) {
+      : prb(2.1F + 0.05F * log_of(prbs)), spur(5.5F + 0.5F * log_of(prbs)) {
     if (pattern.count == 1) {
       prb = 1.5F * prb - 0.5F;
       spur *= 1.7F;

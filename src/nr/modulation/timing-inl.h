@@ -10,32 +10,39 @@
 #include <cmath>
 #include <numbers>
 
+#include "nr/coding/lanes-inl.h"
 #include "nr/modulation/complex-inl.h"
 #include "nr/modulation/pilots.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 
-/// The sum of each whitened reading times the conjugate of the one `lag` below it.
-HWY_INLINE Complex autocorrelation(std::span<const PilotReadings> groups, const float* whitening, int lag) {
-  const int count = groups[0].count - lag;
-  ComplexVector sum = all(Complex());
+/// For each of `lags`, up to kMaxFloatLanes: the sum of each whitened reading times the conjugate of the one
+/// that far below it.
+template <std::size_t Count>
+HWY_INLINE std::array<Complex, Count> autocorrelations(std::span<const PilotReadings> groups,
+                                                       const float* whitening, std::array<int, Count> lags) {
+  const int count = groups[0].count;
+  ComplexVector sums[Count];
+  for (ComplexVector& sum : sums) sum = all(Complex());
   for (const PilotReadings& readings : groups) {
-    std::array<ComplexVector, 2> own = {all(Complex()), all(Complex())};
-    for (int at = 0; at < count; at += kFloatLanes) {
-      const auto inside = hn::FirstN(Floats(), std::min(count - at, kFloatLanes));
-      for (int symbol = 0; symbol < 2; ++symbol) {
-        const float* first = readings.symbol(symbol) + at;
-        const ComplexVector above = load(first + lag, PilotReadings::kStride);
-        own[symbol] = add_correlation(
-            own[symbol], {hn::IfThenElseZero(inside, above.re), hn::IfThenElseZero(inside, above.im)},
-            load(first, PilotReadings::kStride));
+    const FloatVector weight = all(*whitening * *whitening);
+    ++whitening;
+    for (const float* early = readings.symbol(0); early < readings.symbol(0) + count; early += kFloatLanes) {
+      for (const float* first : {early, early + 2 * PilotReadings::kStride}) {
+        const ComplexVector below = load(first, PilotReadings::kStride) * weight;
+        for (std::size_t at = 0; at < Count; ++at) {
+          ComplexVector above = load(first + lags[at], PilotReadings::kStride);
+          pin(above.re);
+          pin(above.im);
+          sums[at] = add_correlation(sums[at], above, below);
+        }
       }
     }
-    sum = add_product(sum, own[0] + own[1], all(*whitening * *whitening));
-    ++whitening;
   }
-  return total(sum);
+  std::array<Complex, Count> totals;
+  for (std::size_t at = 0; at < Count; ++at) totals[at] = total(sums[at]);
+  return totals;
 }
 
 /// Radians from one reading to the next, or 0 if noise could explain them. Neighbours give a rough answer
@@ -51,13 +58,16 @@ HWY_INLINE float find_ramp(std::span<const PilotReadings> groups, int combs, con
   const float rows = 2.0F * combs * (groups.size() - std::count(whitening, whitening + groups.size(), 0.0F));
   float ramp = 0;
   float variance = 0;
-  for (int lag = 1, last = 0; lag > last; last = lag, lag = std::min({3 * lag, count / 2, longest})) {
-    const Complex sum = autocorrelation(groups, whitening, lag * combs);
+  const std::array lags = {1, std::min(3, count / 2), std::min(longest, count / 2)};
+  const auto sums = autocorrelations(groups, whitening, std::array{combs, lags[1] * combs, lags[2] * combs});
+  for (std::size_t at = 0; at < lags.size() && (at == 0 || lags[at] > lags[at - 1]); ++at) {
+    const int lag = lags[at];
+    const Complex sum = sums[at];
     const float own = rows * (0.5F * (count - lag) + snr * lag) / (power(sum) * lag * lag + 1e-6F);
     if (lag == 1) {
-      ramp = std::arg(sum) * prior_variance / (prior_variance + own);
+      ramp = angle_of(sum) * prior_variance / (prior_variance + own);
     } else if (own < variance) {
-      const float miss = std::arg(sum) - lag * ramp;
+      const float miss = angle_of(sum) - lag * ramp;
       ramp += (miss - kTurn * std::floor(miss / kTurn + 0.5F)) / lag;
     } else {
       break;

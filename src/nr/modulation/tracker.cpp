@@ -43,8 +43,9 @@ struct ModeVector {
 };
 
 HWY_INLINE ModeVector modes_at(const Windows& windows, int combs, int mode) {
+  const auto is_used = hn::FirstN(Floats(), std::min(windows.used - mode, kFloatLanes));
   return {all(static_cast<float>(windows.count * combs)),
-          hn::Load(Floats(), &windows.modes->energy[mode]) * all(2.0F),
+          hn::IfThenElseZero(is_used, hn::Load(Floats(), &windows.modes->energy[mode]) * all(2.0F)),
           hn::Load(Floats(), windows.energy + mode), load(windows.cross + mode, kModes)};
 }
 
@@ -82,7 +83,7 @@ Fit fit_of(const Projection& projection, int combs, float snr) {
 
 /// The angle of `cross`, shrunk towards 0 as far as noise could have caused it.
 float trusted_angle(Complex cross) {
-  const float angle = std::arg(cross);
+  const float angle = angle_of(cross);
   const float evidence = angle * angle * std::sqrt(power(cross));
   return angle * evidence / (evidence + 1);
 }

@@ -20,6 +20,8 @@ struct Track {
   bool drifts;
   /// Whether some subcarriers have more noise than that. If not, `weights` is garbage.
   bool is_weighted;
+  /// Whether an antenna was left out for its data.
+  bool has_false_antenna;
   /// On one element of each symbol, the estimate's own error included.
   std::array<float, kGridSymbols> noise;
   /// By PilotPattern::clock.

@@ -25,7 +25,12 @@ PerAntenna whitening_of(const PilotPattern& pattern, PerAntenna noise, int prbs)
   // A PRB has only 12 empty elements, so antennas share one estimate unless chance cannot explain their own.
   const float chance = 1 + 3 / std::sqrt(static_cast<float>(prbs * kPilotsPerPrb));
   PerAntenna sorted = noise;
-  std::ranges::sort(sorted);
+  // A sorting network, which has no branch to guess.
+  for (const auto& [low, high] : {std::pair{0, 1}, {2, 3}, {0, 2}, {1, 3}, {1, 2}}) {
+    const float lesser = std::min(sorted[low], sorted[high]);
+    sorted[high] = std::max(sorted[low], sorted[high]);
+    sorted[low] = lesser;
+  }
   std::span<const float> alike = std::span(sorted).last(count_used(noise));
   while (alike.back() > chance * chance * alike.front()) {
     const bool top_is_odd = alike.back() * alike.front() >= alike[alike.size() - 2] * alike[1];
