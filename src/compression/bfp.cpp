@@ -139,6 +139,7 @@ constexpr auto kWholeVectors = [] {
   return vectors;
 }();
 
+template <bool HasGain>
 void expand_whole_vectors(const std::uint8_t* first, int width, int prbs, int gain_shift, nr::Iq* samples,
                           BfpRuns runs) {
   const Signed d;
@@ -170,9 +171,13 @@ void expand_whole_vectors(const std::uint8_t* first, int width, int prbs, int ga
         if (index == left) break;
         const auto packed = hn::LoadU(ByteTag(), bytes + index * bfp_prb_bytes(width));
         const auto mantissas = hn::BitCast(d, pick(values[index], packed) << offsets[index]) >> spare_bits;
-        const hn::Vec<Signed> shift{
-            _mm512_maskz_permutexvar_epi16(~0U, pick(exponents[index], packed).raw, shifts.raw)};
-        hn::StoreU(mantissas << shift, d, out);
+        const __m512i exponent = pick(exponents[index], packed).raw;
+        // That double shift goes by the lowest four bits.
+        const __m512i scaled =
+            HasGain ? _mm512_maskz_sllv_epi16(~0U, mantissas.raw,
+                                              _mm512_maskz_permutexvar_epi16(~0U, exponent, shifts.raw))
+                    : _mm512_shldv_epi16(mantissas.raw, _mm512_setzero_si512(), exponent);
+        hn::StoreU(hn::Vec<Signed>{scaled}, d, out);
       }
     }
   }
@@ -182,7 +187,10 @@ void expand_whole_vectors(const std::uint8_t* first, int width, int prbs, int ga
 void expand(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::Iq* out,
             const BfpRuns& runs) {
 #if HWY_TARGET == HWY_AVX3_DL
-  if (width <= WholeVector::kWidest) return expand_whole_vectors(bytes, width, prbs, gain_shift, out, runs);
+  if (width <= WholeVector::kWidest) {
+    return (gain_shift == 0 ? expand_whole_vectors<false>
+                            : expand_whole_vectors<true>)(bytes, width, prbs, gain_shift, out, runs);
+  }
 #endif
   static constexpr auto kByWidth = []<int... Index>(std::integer_sequence<int, Index...>) {
     return std::array{expand_of<Index + 2>...};

@@ -42,12 +42,10 @@ void copy_bits(const std::uint8_t* from, unsigned from_bit, std::uint8_t* to, un
   const auto factor = hn::Set(d, start.factor);
   from += start.byte;
   to += to_bit / 8;
-  const std::uint8_t* end = to + (kept + count + 7) / 8;
-  const unsigned fresh = (from[0] << 8 | from[-1]) * start.factor >> 8;
-  const unsigned first = (fresh & ~0U << kept) | (*to & ~(~0U << kept));
-  for (std::uint8_t* next = to; next < end; next += 2 * hn::Lanes(d), from += 2 * hn::Lanes(d))
-    store_bytes(load_bits(d, from, factor), d, next);
-  *to = first;
+  const auto old = hn::IfThenElseZero(hn::FirstN(d, 1), hn::Set(d, (1U << kept) - 1));
+  store_bytes(hn::AndNot(old, load_bits(d, from, factor)) | (old & hn::Set(d, *to)), d, to);
+  for (std::size_t at = 2 * hn::Lanes(d); 8 * at < kept + count; at += 2 * hn::Lanes(d))
+    store_bytes(load_bits(d, from + at, factor), d, to + at);
 }
 
 }  // namespace
@@ -70,12 +68,18 @@ HWY_FLATTEN void encode_padded(const Code& code, int rv, Bytes message, int qm, 
   const CircularBuffer buffer(code);
   append_parity(code, buffer.rows_used(rv, qm * symbols), word.data());
 
+  const int end = buffer.end();
   int position = buffer.start(rv);
   for (int j = 0; j < qm; ++j) {
     auto* plane = reinterpret_cast<std::uint8_t*>(out.words + j * out.stride);
     // The next code block's lines. Stores that miss would hold up its columns.
     for (int line = 1; line <= 3; ++line)
       __builtin_prefetch(plane + (first_symbol + symbols) / 8 + 64 * line, 1);
+    if (position + symbols < end) {
+      copy_bits(word.data(), position, plane, first_symbol, symbols);
+      position += symbols;
+      continue;
+    }
     position = buffer.walk(position, symbols, [&](int from, int done, int count) HWY_ATTR {
       copy_bits(word.data(), from, plane, first_symbol + done, count);
     });

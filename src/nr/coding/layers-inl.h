@@ -267,11 +267,6 @@ class Layers {
       return hn::SaturatedAdd(told[i], reply);
     };
 
-    const auto hear_all = [&]() HWY_ATTR {
-      const auto read = rotation.reader(workspace, edge, vector);
-      HWY_UNROLL(19)
-      for (int i = 0; i < kEdges; ++i) hear(read, i);
-    };
     const auto step_down = [&] {
       --vector;
       earlier += earlier_step;
@@ -281,7 +276,9 @@ class Layers {
     // From the last vector to the first, whose repeat then covers the last one's garbage.
     if constexpr (kEdges < kMaxDegree) {
       for (;; step_down(), replies += kEdges * kLanes) {
-        hear_all();
+        const auto read = rotation.reader(workspace, edge, vector);
+        HWY_UNROLL(19)
+        for (int i = 0; i < kEdges; ++i) hear(read, i);
         const auto closed = close();
         std::int8_t* beliefs = pinned(&workspace.beliefs[vector * kLanes]);
         HWY_UNROLL(10)
@@ -295,7 +292,10 @@ class Layers {
         for (int i = 0; i < kEdges; ++i) hn::StoreU(hn::Load(kSoft, first + to[i]), kSoft, repeat + to[i]);
       }
     } else {
-      for (hear_all(); vector > 0; replies += kEdges * kLanes) {
+      const auto read_last = rotation.reader(workspace, edge, vector);
+      HWY_UNROLL(19)
+      for (int i = 0; i < kEdges; ++i) hear(read_last, i);
+      for (; vector > 0; replies += kEdges * kLanes) {
         const auto closed = close();
         std::int8_t* beliefs = &workspace.beliefs[vector * kLanes];
         step_down();

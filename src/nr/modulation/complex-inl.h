@@ -167,17 +167,14 @@ class Ramp {
  public:
   /// For a step of 0.
   Ramp() : value_(all(Complex(1))), step_(value_) {}
-  explicit Ramp(float step) {
-    HWY_ALIGN float lanes[2 * kFloatLanes] = {1};
+  explicit Ramp(float step) : Ramp() {
     Complex turn = std::polar(1.0F, step);
-    for (int known = 1; known < kFloatLanes; known *= 2, turn = times(turn, turn)) {
-      for (int lane = 0; lane < known; ++lane) {
-        const Complex value = times({lanes[lane], lanes[kFloatLanes + lane]}, turn);
-        lanes[known + lane] = value.real();
-        lanes[kFloatLanes + known + lane] = value.imag();
-      }
+    HWY_UNROLL(4)
+    for (int bit = 1; bit < kFloatLanes; bit *= 2, turn = times(turn, turn)) {
+      const auto is_set = hn::RebindMask(Floats(), hn::TestBit(hn::Iota(Pairs(), 0), hn::Set(Pairs(), bit)));
+      const ComplexVector turned = value_ * all(turn);
+      value_ = {hn::IfThenElse(is_set, turned.re, value_.re), hn::IfThenElse(is_set, turned.im, value_.im)};
     }
-    value_ = load(lanes, kFloatLanes);
     // Not `turn`, whose rounding errors would add up along a whole carrier.
     step_ = all(std::polar(1.0F, step * kFloatLanes));
   }

@@ -105,7 +105,11 @@ const Equaliser& Estimator::estimate(const PuschPdu& pdu, const PilotSamples& pi
     equaliser->delay_ns = -track.ramp * kNanosPerRadian / static_cast<float>(1 << pdu.subcarrier_spacing);
     equaliser->has_false_antenna = track.has_false_antenna;
     equaliser->filter.rows = rows;
-    make_matched_filter(track, pdu.nr_of_layers, equaliser->filter);
+    if (pdu.nr_of_layers == 1 && !track.drifts && !pdu.transform_precoding) {
+      make_final_taps(track, pdu.qam_mod_order, equaliser->filter);
+    } else {
+      make_matched_filter(track, pdu.nr_of_layers, equaliser->filter);
+    }
   }
   return *equaliser;
 }

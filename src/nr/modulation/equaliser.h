@@ -6,16 +6,11 @@
 #include "nr/coding/decoder.h"
 #include "nr/modulation/matched_filter.h"
 #include "nr/modulation/robust_tracker.h"
+#include "nr/modulation/soft_scale.h"
 #include "nr/modulation/uci.h"
 #include "nr/modulation/validator.h"
 
 namespace ranpool::nr {
-
-/// The demapper works with this many fractional bits below a soft bit's unit.
-inline constexpr int kSoftFractionBits = 3;
-
-/// The soft bit of a sample y between the two innermost levels is this times `Re(y conj(h)) / noise`.
-constexpr float soft_slope(int qm) { return 4 * kLlrScale * unit_level(qm); }
 
 /// What the demapper needs to know of a transmission, its channel and its noise. It starts a region of
 /// `bytes`, whose rest holds the filter's rows and the UCI's positions.

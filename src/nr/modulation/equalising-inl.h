@@ -7,6 +7,9 @@
 #define RANPOOL_NR_MODULATION_EQUALISING_INL_H
 #endif
 
+#include <cstring>
+
+#include "nr/coding/lanes-inl.h"
 #include "nr/modulation/demapper.h"
 #include "nr/modulation/matching-inl.h"
 #include "nr/modulation/stretches.h"
@@ -14,15 +17,6 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
-
-/// The largest soft bit for a symbol at level 1, on a channel that is not flat. It limits each element alone:
-/// scaling all by the strongest would leave faded ones too small for the decoder, however clean they are.
-inline constexpr float kMaxTrackedSoftBit = 63;
-/// By modulation. Folding understates the soft bits of outer points, which tells on faded elements, where few
-/// are certain. Fitted to errors on TDL channels.
-inline constexpr std::array<float, 4> kTrackedConfidence = {0.95F, 1.1F, 1.2F, 1.4F};
-
-inline constexpr int kTileWidth = MatchedFilter::Row::kSubcarriers;
 
 /// Three planes, with a value for each layer of each element in turn: I, Q and the distance between levels.
 /// All are in the units of soft bits.
@@ -37,8 +31,7 @@ struct Equalised {
 class SoftScale {
  public:
   HWY_INLINE SoftScale(int qm, float confidence)
-      : per_level_(kMost / unit_level(qm)),
-        per_noise_(kMaxTrackedSoftBit / (confidence * soft_slope(qm) * unit_level(qm))) {}
+      : per_level_(kMaxTrackedLevel / unit_level(qm)), per_noise_(limiting_snr(qm, confidence)) {}
 
   HWY_INLINE void start_symbol(float noise, Complex correction) {
     back_ = all(correction) * all(per_level_);
@@ -49,46 +42,19 @@ class SoftScale {
   HWY_INLINE void put(const Separated<Layers>& layers, Equalised out) const {
     FloatVector planes[3][Layers];
     HWY_UNROLL(4)
-    for (int layer = 0; layer < Layers; ++layer) scale(layers, layer, planes, layer);
+    for (int layer = 0; layer < Layers; ++layer) {
+      const FloatVector gain = layers.gain[layer];
+      const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least_ * layers.scale[layer], gain));
+      const ComplexVector value = layers.matched[layer] * back_ * weight;
+      planes[0][layer] = value.re;
+      planes[1][layer] = value.im;
+      planes[2][layer] = gain * all(2 * kMaxTrackedLevel) * weight;
+    }
     HWY_UNROLL(3)
     for (int plane = 0; plane < 3; ++plane) interleave(planes[plane], out.first + plane * out.stride);
   }
 
-  /// Two vectors of one layer, which fill one of the output.
-  HWY_INLINE void put(const Separated<1>& first, const Separated<1>& second, Equalised out) const {
-    FloatVector planes[3][2];
-    scale(first, 0, planes, 0);
-    scale(second, 0, planes, 1);
-    HWY_UNROLL(3)
-    for (int plane = 0; plane < 3; ++plane)
-      hn::StoreU(joined(nearest(planes[plane][0]), nearest(planes[plane][1])), Parts(),
-                 out.first + plane * out.stride);
-  }
-
  private:
-  /// What level 1 comes to at the most.
-  static constexpr float kMost = kMaxTrackedSoftBit * (1 << kSoftFractionBits);
-
-  template <int Layers, int Count>
-  HWY_INLINE void scale(const Separated<Layers>& layers, int layer, FloatVector (&planes)[3][Count],
-                        int to) const {
-    const FloatVector gain = layers.gain[layer];
-    const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least_ * layers.scale[layer], gain));
-    const ComplexVector value = layers.matched[layer] * back_ * weight;
-    planes[0][to] = value.re;
-    planes[1][to] = value.im;
-    planes[2][to] = gain * all(2 * kMost) * weight;
-  }
-
-  static HWY_INLINE hn::Vec<Parts> joined(PairVector first, PairVector second) {
-#if HWY_TARGET == HWY_AVX2
-    return {_mm256_permute4x64_epi64(_mm256_packs_epi32(first.raw, second.raw), 0b11011000)};
-#else
-    const hn::Half<Parts> half;
-    return hn::Combine(Parts(), hn::DemoteTo(half, second), hn::DemoteTo(half, first));
-#endif
-  }
-
   template <int Layers>
   static HWY_INLINE void interleave(const FloatVector (&layers)[Layers], std::int16_t* out) {
     const hn::Rebind<std::int16_t, Floats> d;
@@ -118,42 +84,115 @@ HWY_INLINE void keep_odd_subcarriers(int elements, Equalised values) {
   }
 }
 
-/// A stretch that starts within a tile takes all of it, so `out` needs kPadding before it too.
+/// Equalises some of one symbol, by solving each element's normal equations.
 template <int Layers, bool Drifts>
+class BySolving {
+ public:
+  static constexpr int kLayers = Layers;
+  static constexpr int kWidth = kFloatLanes;
+
+  HWY_INLINE BySolving(const MatchedFilter& filter, int qm)
+      : filter_(filter), scale_(qm, kTrackedConfidence[qm / 2 - 1]) {}
+
+  /// `count` subcarriers, rounded up to kWidth, of which `first` is a multiple too.
+  HWY_INLINE void equalise(SampleWindow& window, int symbol, unsigned first, int count, Equalised out) {
+    Matching<Layers, Drifts> matching(filter_, window, symbol, first, count);
+    const FloatVector noise = all(filter_.noise[symbol]);
+    scale_.start_symbol(filter_.noise[symbol], filter_.correction[symbol]);
+    // A vector ahead, since the processor does not look far enough to overlap two of these long steps.
+    Separated<Layers> layers = matching.next().solve(noise);
+    for (; count > kFloatLanes; count -= kFloatLanes, out = out + kFloatLanes * Layers) {
+      const NormalEquations<Layers> next = matching.next();
+      scale_.put(layers, out);
+      layers = next.solve(noise);
+    }
+    scale_.put(layers, out);
+  }
+
+ private:
+  const MatchedFilter& filter_;
+  SoftScale scale_;
+};
+
+/// The same by final taps, which leave only the symbol's turn.
+template <int Antennas>
+class ByFinalTaps {
+ public:
+  static constexpr int kLayers = 1;
+  static constexpr int kWidth = MatchedFilter::Row::kSubcarriers;
+
+  HWY_INLINE ByFinalTaps(const MatchedFilter& filter, int /*qm*/) : filter_(filter) {}
+
+  HWY_INLINE void equalise(SampleWindow& window, int symbol, unsigned first, int count, Equalised out) const {
+    using Tile = MatchedFilter::FinalTile;
+    const Iq* samples = window.read(symbol, first, count);
+    PuschSamples::Location ahead = window.ahead_of(symbol, first);
+    const std::size_t step = ahead.prb_bytes * kWidth / kSubcarriersPerPrb;
+    const ComplexVector correction = all(filter_.correction[symbol]);
+    const MatchedFilter::Row* tile = filter_.rows + first / kWidth * Tile::rows(Antennas);
+    for (const Iq* end = samples + count; samples < end;
+         samples += kWidth, tile += Tile::rows(Antennas), ahead.address += step) {
+      if (ahead.address % 64 < step) {
+        for (int antenna = 0; antenna < Antennas; ++antenna) ahead.prefetch(antenna);
+      }
+      std::memcpy(out.first + 2 * out.stride, &tile[Tile::kSteps], kWidth * sizeof *out.first);
+      HWY_UNROLL(4)
+      for (int lane = 0; lane < kWidth; lane += kFloatLanes, out = out + kFloatLanes) {
+        PairVector sums[] = {hn::Zero(Pairs()), hn::Zero(Pairs())};
+        HWY_UNROLL(4)
+        for (int antenna = 0; antenna < Antennas; ++antenna) {
+          PairVector sample = load_pairs(samples + antenna * SampleWindow::kStride + lane);
+          pin(sample);
+          const PairVector tap =
+              hn::BitCast(Pairs(), hn::Load(Floats(), &tile[Tile::tap(antenna)].values[lane]));
+          sums[0] = add_dot(sums[0], sample, tap);
+          sums[1] = add_dot(sums[1], sample, turned_forth(tap));
+        }
+        const ComplexVector value =
+            ComplexVector{hn::ConvertTo(Floats(), sums[0]), hn::ConvertTo(Floats(), sums[1])} * correction;
+        const hn::Vec<Parts> both = joined(nearest(value.re), nearest(value.im));
+        const hn::Half<Parts> half;
+        hn::StoreU(hn::LowerHalf(half, both), half, out.first);
+        hn::StoreU(hn::UpperHalf(half, both), half, out.first + out.stride);
+      }
+    }
+  }
+
+ private:
+  /// Saturates.
+  static HWY_INLINE hn::Vec<Parts> joined(PairVector first, PairVector second) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+    return {_mm512_maskz_permutexvar_epi64(0xFF, _mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7),
+                                           _mm512_packs_epi32(first.raw, second.raw))};
+#elif HWY_TARGET == HWY_AVX2
+    return {_mm256_permute4x64_epi64(_mm256_packs_epi32(first.raw, second.raw), 0b11011000)};
+#else
+    const hn::Half<Parts> half;
+    return hn::Combine(Parts(), hn::DemoteTo(half, second), hn::DemoteTo(half, first));
+#endif
+  }
+
+  const MatchedFilter& filter_;
+};
+
+/// A stretch that starts within the method's width takes all of it, so `out` needs kPadding before it too.
+template <class Method>
 HWY_NOINLINE HWY_FLATTEN void equalise_layers(const Equaliser& equaliser, const DataElements& elements,
                                               Equalised out) {
-  const MatchedFilter& filter = equaliser.filter;
-  const int qm = equaliser.pdu.qam_mod_order;
-  SoftScale scale(qm, kTrackedConfidence[qm / 2 - 1]);
+  constexpr int kLayers = Method::kLayers;
+  Method method(equaliser.filter, equaliser.pdu.qam_mod_order);
   SampleWindow window(equaliser.pdu, *elements.source, elements.samples);
   for (Stretches stretches(equaliser.pdu, elements.first, elements.count); !stretches.done();) {
     const Stretch stretch = stretches.next();
-    const int symbol = stretch.symbol;
-    const int lead = stretch.first_subcarrier & (kTileWidth - 1);
-    const FloatVector noise = all(filter.noise[symbol]);
-    scale.start_symbol(filter.noise[symbol], filter.correction[symbol]);
-    for (int at = -lead; at < stretch.subcarriers;) {
-      const int end = std::min(at + SampleWindow::kSubcarriers, stretch.subcarriers);
-      Matching<Layers, Drifts> matching(filter, window, symbol, stretch.first_subcarrier + at, end - at);
-      for (; at < end; at += kTileWidth, matching.next_tile()) {
-        if constexpr (Layers == 1 && kTileWidth > kFloatLanes) {
-          HWY_UNROLL(2)
-          for (int lane = 0; lane < kTileWidth; lane += 2 * kFloatLanes) {
-            scale.put(matching.equations_at(lane).solve(noise),
-                      matching.equations_at(lane + kFloatLanes).solve(noise), out + at + lane);
-          }
-        } else {
-          HWY_UNROLL(1)
-          for (int lane = 0; lane < kTileWidth; lane += kFloatLanes)
-            scale.put(matching.equations_at(lane).solve(noise), out + (at + lane) * Layers);
-        }
-      }
-      at = end;
+    const int lead = stretch.first_subcarrier & (Method::kWidth - 1);
+    for (int at = -lead; at < stretch.subcarriers; at += SampleWindow::kSubcarriers) {
+      method.equalise(window, stretch.symbol, stretch.first_subcarrier + at,
+                      std::min(SampleWindow::kSubcarriers, stretch.subcarriers - at), out + at * kLayers);
     }
-    if (Layers <= 2 && stretch.elements < stretch.subcarriers)
-      keep_odd_subcarriers<std::conditional_t<Layers == 1, std::int16_t, std::int32_t>>(stretch.elements,
-                                                                                        out);
-    out = out + stretch.elements * Layers;
+    if (kLayers <= 2 && stretch.elements < stretch.subcarriers)
+      keep_odd_subcarriers<std::conditional_t<kLayers == 1, std::int16_t, std::int32_t>>(stretch.elements,
+                                                                                         out);
+    out = out + stretch.elements * kLayers;
   }
 }
 
@@ -174,8 +213,7 @@ HWY_NOINLINE void equalise_transformed(const Equaliser& equaliser, const DataEle
     FloatVector errors = all(0.0F);
     Matching<1, Drifts> matching(filter, window, stretch.symbol, 0, row);
     for (int at = 0; at < row; at += kFloatLanes) {
-      if (at > 0 && at % kTileWidth == 0) matching.next_tile();
-      const NormalEquations<1> heard = matching.equations_at(at % kTileWidth);
+      const NormalEquations<1> heard = matching.next();
       const FloatVector weight = all(1.0F) / (heard.diagonal[0] + noise);
       const ComplexVector value = heard.right[0] * weight;
       hn::StoreInterleaved2(value.re, value.im, Floats(), reinterpret_cast<float*>(spread + at));
@@ -200,9 +238,15 @@ HWY_INLINE void equalise_of(const Equaliser& equaliser, const DataElements& elem
                             Equalised out) {
   if (equaliser.pdu.transform_precoding)
     return equalise_transformed<Drifts>(equaliser, elements, memory, out);
-  static constexpr std::array kByLayers = {equalise_layers<1, Drifts>, equalise_layers<2, Drifts>,
-                                           equalise_layers<3, Drifts>, equalise_layers<4, Drifts>};
-  kByLayers[equaliser.pdu.nr_of_layers - 1](equaliser, elements, out);
+  static constexpr std::array kByLayers = {equalise_layers<BySolving<2, Drifts>>,
+                                           equalise_layers<BySolving<3, Drifts>>,
+                                           equalise_layers<BySolving<4, Drifts>>};
+  static constexpr std::array kByAntennas = {equalise_layers<ByFinalTaps<1>>, equalise_layers<ByFinalTaps<2>>,
+                                             equalise_layers<ByFinalTaps<4>>};
+  const int layers = equaliser.pdu.nr_of_layers;
+  if (layers > 1) return kByLayers[layers - 2](equaliser, elements, out);
+  if (Drifts) return equalise_layers<BySolving<1, true>>(equaliser, elements, out);
+  kByAntennas[equaliser.filter.antennas / 2](equaliser, elements, out);
 }
 
 HWY_INLINE void equalise(const Equaliser& equaliser, const DataElements& elements, Complex* memory,

@@ -36,6 +36,15 @@ struct MatchedFilter {
     constexpr int rows(int antenna_count) const { return tap(antenna_count, 0, 0); }
   };
 
+  /// With one layer on a channel that does not drift, all but a symbol's turn can be worked out in advance.
+  /// Its *final* taps, times `correction`, give a symbol in the demapper's units.
+  struct FinalTile {
+    /// The distance between levels, in 16 bits.
+    static constexpr int kSteps = 0;
+    static constexpr int tap(int antenna) { return 1 + antenna; }
+    static constexpr int rows(int antenna_count) { return tap(antenna_count); }
+  };
+
   int antennas;
   Tile tile;
   /// As in the Track, with the noise on the scale of the Gram matrix.
@@ -53,5 +62,7 @@ struct MatchedFilter {
 
 /// `out.rows` is given, with room for `most_rows`.
 void make_matched_filter(const Track& track, int layers, MatchedFilter& out);
+/// The same with final tiles.
+void make_final_taps(const Track& track, int qm, MatchedFilter& out);
 
 }  // namespace ranpool::nr

@@ -6,7 +6,6 @@
 #define RANPOOL_NR_MODULATION_MATCHING_INL_H
 #endif
 
-#include "nr/coding/lanes-inl.h"
 #include "nr/modulation/matched_filter.h"
 #include "nr/modulation/pusch_samples.h"
 #include "nr/modulation/separation-inl.h"
@@ -26,28 +25,22 @@ HWY_INLINE PairVector turned_back(PairVector samples) {
 #endif
 }
 
-/// Gives the normal equations of one tile after another.
+/// Gives the normal equations of one vector of subcarriers after another.
 template <int Layers, bool Drifts>
 class Matching {
  public:
-  /// For `count` subcarriers, of which the `first` starts a tile.
+  /// For `count` subcarriers, of which the `first` starts a vector.
   HWY_INLINE Matching(const MatchedFilter& filter, SampleWindow& window, int symbol, unsigned first,
                       unsigned count)
       : samples_(window.read(symbol, first, count)),
         ahead_(window.ahead_of(symbol, first)),
         antennas_(filter.antennas),
+        lane_(first % kWidth),
         tile_(filter.rows + first / kWidth * kTile.rows(antennas_)),
-        step_(ahead_.prb_bytes * kWidth / kSubcarriersPerPrb),
+        step_(ahead_.prb_bytes * kFloatLanes / kSubcarriersPerPrb),
         time_(all(filter.time[symbol])) {}
 
-  /// For the vector that starts at `lane` of the tile.
-  HWY_INLINE NormalEquations<Layers> equations_at(int lane) const {
-    const auto get = [&](int row) HWY_ATTR { return hn::Load(Floats(), &tile_[row].values[lane]); };
-    const auto gram = [&](int row, int column) HWY_ATTR {
-      const int first = kTile.gram(row, column, 0);
-      if constexpr (!Drifts) return get(first);
-      return hn::MulAdd(hn::MulAdd(get(first + 2), time_, get(first + 1)), time_, get(first));
-    };
+  HWY_INLINE NormalEquations<Layers> next() {
     constexpr int kTerms = kTile.tap_terms();
     // By layer and term.
     PairVector re[Layers * kTerms];
@@ -57,19 +50,14 @@ class Matching {
     HWY_UNROLL(4)
     for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
       if (antenna % 3 != 0 && antenna == antennas_) break;
-      PairVector sample = load_pairs(samples_ + antenna * SampleWindow::kStride + lane);
-      pin(sample);
-      // A few lines at a time hide behind the arithmetic, where a burst would wait for the cache's few
-      // buffers.
-      const std::uintptr_t wanted = ahead_.address + antenna * ahead_.antenna_bytes;
-      // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      if (lane == 0) __builtin_prefetch(reinterpret_cast<const void*>(wanted), 0, 2);
+      const PairVector sample = load_pairs(samples_ + antenna * SampleWindow::kStride);
+      ahead_.prefetch(antenna);
+      const PairVector turned = turned_back(sample);
       HWY_UNROLL(8)
       for (int index = 0; index < Layers * kTerms; ++index) {
         const PairVector tap = hn::BitCast(Pairs(), get(kTile.tap(antenna, 0, index)));
         re[index] = add_dot(re[index], sample, tap);
-        im[index] = Layers * kTerms == 1 ? add_dot(im[index], sample, turned_forth(tap))
-                                         : add_dot(im[index], turned_back(sample), tap);
+        im[index] = add_dot(im[index], turned, tap);
       }
     }
     const auto sum = [&](int index) HWY_ATTR {
@@ -84,22 +72,29 @@ class Matching {
       for (int other = 0; other < layer; ++other)
         equations.below[layer][other] = {gram(layer, other), gram(other, layer)};
     }
-    return equations;
-  }
-
-  HWY_INLINE void next_tile() {
-    samples_ += kWidth;
+    samples_ += kFloatLanes;
     ahead_.address += step_;
-    tile_ += kTile.rows(antennas_);
+    lane_ = (lane() + kFloatLanes) % kWidth;
+    if (lane_ == 0) tile_ += kTile.rows(antennas_);
+    return equations;
   }
 
  private:
   static constexpr MatchedFilter::Tile kTile{Layers, Drifts};
   static constexpr unsigned kWidth = MatchedFilter::Row::kSubcarriers;
 
+  HWY_INLINE unsigned lane() const { return kFloatLanes == kWidth ? 0 : lane_; }
+  HWY_INLINE FloatVector get(int row) const { return hn::Load(Floats(), &tile_[row].values[lane()]); }
+  HWY_INLINE FloatVector gram(int row, int column) const {
+    const int first = kTile.gram(row, column, 0);
+    if constexpr (!Drifts) return get(first);
+    return hn::MulAdd(hn::MulAdd(get(first + 2), time_, get(first + 1)), time_, get(first));
+  }
+
   const Iq* samples_;
   PuschSamples::Location ahead_;
   int antennas_;
+  unsigned lane_;
   const MatchedFilter::Row* tile_;
   std::size_t step_;
   FloatVector time_;

@@ -27,6 +27,13 @@ class PuschSamples {
     std::uintptr_t address = 0;
     std::size_t prb_bytes = 0;
     std::size_t antenna_bytes = 0;
+
+    /// A few lines at a time hide behind the arithmetic, where a burst would wait for the cache's few
+    /// buffers.
+    [[gnu::always_inline]] void prefetch(int antenna) const {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      __builtin_prefetch(reinterpret_cast<const void*>(address + antenna * antenna_bytes), 0, 2);
+    }
   };
   virtual Location location_of(int /*position*/) const { return {reinterpret_cast<std::uintptr_t>(this)}; }
 };
