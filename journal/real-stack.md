@@ -79,7 +79,7 @@ These are CPU seconds by thread, as the range of three runs by turns. The plain 
 | | the others, with the client's | 0.6 to 0.8 | 3.4 to 3.7 |
 | | all | 6.1 to 6.9 | 7.8 to 8.2 |
 
-The pool takes 70% off OCUDU's PHY, but the client costs more than that. It used about 3 s in some 20 s of wall time at either load, so the cost is probably its threads' waking, and not its bytes. That was not profiled. Test mode flatters the plain gNB, which has only silence to decode.
+The pool takes 70% off OCUDU's PHY, but the client costs more than that. It used about 3 s in some 20 s of wall time at either load, so the cost is probably its threads' waking, and not its bytes. [A later profile](du-client-cost.md) bore that out. Test mode flatters the plain gNB, which has only silence to decode.
 
 ## The design
 

@@ -27,7 +27,7 @@ Only the rig-late share at 24 sites moved by more than its range.
 
 ## Wrong guesses
 
-At 48 sites it is an upper node that fills, with 16 sites each, and no site thread. But most of the uplink was refused, so these runs do not show what the site threads could feed. The upper nodes have not been profiled at true time.
+At 48 sites it is an upper node that fills, with 16 sites each, and no site thread. But most of the uplink was refused, so these runs do not show what the site threads could feed. [A later entry](upper-node-cost.md) has their profile.
 
 A price for each byte through the DPDK switch was written and taken out unmeasured, because the switch hands on a packet from the wire without copying it.
 
