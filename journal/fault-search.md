@@ -94,6 +94,18 @@ The named loss is seed 35015294. The site and both holders rebooted empty. The o
 
 Schedule 26100146 fails as "a false gap". Its site is killed while both of its servers restart. All 45 acknowledged blocks are delivered and no gap is named, but `runs_in_doubt` stands. That is the needless page that [Guarantees](../docs/guarantees.md#the-alarm) describes: a successor's word settles nothing. The search allows that page only after a site's reboot, and few schedules last the second that the page waits. The search was left that strict.
 
+## Failures beyond the promises, for which the search stays strict
+
+A model traced each of these. No excuse was added, since each excuse could also hide a real loss, and they come about once in 10,000 schedules.
+
+| seed | the search says | what happened |
+| --- | --- | --- |
+| 42001372 | a false gap | The needless page above |
+| 42003356, 42012134 | named as lost, though a server had it | All three copies died. The last holder was cut off for over 100 ms, so its users ended as unsettled while it still had them. It then died before it could hand them all over |
+| 41017024 (`ledger`) | lost a block in silence | A replaced site ran on, and could reach only a replaced upper node. Both holders died, and then the old site did. That breaks the second [assumption](../docs/guarantees.md#what-is-assumed), in a way that the search does not recognise |
+
+All four were drawn with `--mixed 1`. In the last, the upper node had recovered other blocks of that run, and so could have guessed that a settled run was serving again. Unsettling a run on a late copy was not built. It would also page after spools come back, and the loss would still go unseen if no copy came.
+
 ## The exact rules in 0.7.0
 
 ### The fault search

@@ -10,6 +10,6 @@
 
 **Fix.** When a life finds its ledger, a user that has neither ended nor sent a block is an orphan no more. A life that finds a real orphan records it again.
 
-**Test.** `tests/search/fixed/unsynced-generation-is-given-again.yaml`.
+**Test.** `tests/search/fixed/unsynced-generation-is-given-again.yaml`. The first fix also took back orphanings that came later, since the records of several upper nodes are not read in order of time. `orphaned-after-a-move.yaml` there covers that.
 
 **Wrong guess.** That the fix of [L306](L306-clone-unknown-to-the-ledger.md), made an hour earlier, had caused it.

@@ -148,10 +148,11 @@ void DeliveryCheck::on(const history::Noted& found, NodeId node) {
       call.user->blocks[fates_.back().first].fate = fates_.back().second;
   }
   // A generation that was never synced reached no site, so it may be given again. A life that finds a real
-  // orphan says so anew.
+  // orphan says so anew, and with several upper nodes that record may have been read already.
   const auto is_later = [&](const Block& block) { return block.offered > found.t; };
   ledger_.for_each_user([&](BlockId, User& user) {
-    if (!user.is_over() && std::ranges::all_of(user.blocks, is_later)) user.orphaned = kNever;
+    if (user.last_orphaned < found.t && !user.is_over() && std::ranges::all_of(user.blocks, is_later))
+      user.orphaned = kNever;
   });
 }
 
@@ -245,6 +246,7 @@ void DeliveryCheck::on(const history::Ending& ending, NodeId node) {
   if (ending.step == history::Ending::Step::kEnded) return on_end(id, user, ending);
   if (ending.step == history::Ending::Step::kSetAside) return on_set_aside(id, user, node, ending.t);
   user.orphaned = std::min(user.orphaned, ending.t);
+  user.last_orphaned = std::max(user.last_orphaned, ending.t);
 }
 
 void DeliveryCheck::on_end(BlockId id, User& user, const history::Ending& ending) {

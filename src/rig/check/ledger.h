@@ -51,7 +51,8 @@ class Ledger {
     bool dismissed = false;
     Nanos forgotten = kNever;  ///< when its site started without it
     Nanos orphaned = kNever;   ///< the first time
-    Seq cursor = 0;            ///< the application's, as a count
+    Nanos last_orphaned = kLongAgo;
+    Seq cursor = 0;  ///< the application's, as a count
     Nanos ended = kNever;
     /// The application may have had the blocks that were acknowledged by then, in moments that its history
     /// lost.
