@@ -20,6 +20,8 @@ No copy or computation stood out. The cost is waking: on these virtual machines 
 | the answering thread wakes only for an answer | 500 to 521 | 8.7 to 9.0 | 3,735 to 3,788; 5,245 to 5,298 | 0.04 to 0.08% |
 | the ledger is synced every 4 ms | 407 to 423 | 7.4 to 7.5 | 3,722 to 3,819; 5,320 to 5,517 | 0.13 to 0.18% |
 
+The answers came no later. The unserved share follows no trend, but the last row's is above the first's in every round, and these runs are too short to say whether that is chance.
+
 - A sleeping node napped for 30 us after every turn, to gather packets. One site has too few to gather, so each turn cost two wake-ups. It now naps only after two short waits in a row.
 - Every PDU, plan and submission woke the answering thread, and did so under the lock that it then waited for.
 - The ledger was synced in every slot that had a block, with three checks of its claim each time. No answer waits for it. The price is that servers hold each block, and the site its samples, up to 4 ms longer.
@@ -36,6 +38,21 @@ srsUE moved 10 MB each way at a `time_scale` of 6, on an Intel Emerald Rapids wi
 | wall time of the transfer | 22 to 26 | 20 to 21 | 21 |
 
 The plain gNB's higher figures are from its slower transfers, since OCUDU's idle threads cost by the second.
+
+## The least time scale
+
+It is no better than [before](real-stack.md#the-least-time-scale). Each of these is one run of 20 MB each way with six kills, on the same loaded host. A quiet one was not tried.
+
+| `time_scale` | runnable threads | PUSCHs unserved | PDSCHs unserved | the transfer |
+| --- | --- | --- | --- | --- |
+| 10 | 116 | 0.51% | 0.09% | whole |
+| 6 | 87 | 1.2% | 0.66% | whole |
+| 4 | 66 | 1.5% | 1.2% | whole |
+| 2 | 35 | 7.4% | 8.0% | whole |
+| 1 | 36 | 33% | 38% | the link failed at 41% |
+
+These are worse than most earlier runs, but the old client was not played beside them. Side by side at 6 and with no kills, the two left the same share of PUSCHs unserved: 0.15 to 0.53% before, and 0.19 to 0.38% now.
+Two more runs at 6 were made while the host compiled. One moved 10 MB with 2.1% and 3.3% unserved. In the other the radio fell behind 80 times, and the phone never attached.
 
 ## What is left
 

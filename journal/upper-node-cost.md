@@ -59,7 +59,7 @@ The same replay, with the first four changes, gave these:
 | `busy-hour`, 60 sites | 0.29 | 5.12 to 5.52 | 5.5 |
 | `peak-cells`, 2 sites | 3.16 | 52 to 53 | 54 |
 
-`auto` applies that line to a downlink slot. It keeps one node for 60 sites while that fits in a thread, and otherwise loads each to 80%. That is 12 busy sites, and such a node is about half busy over all slots. Surges, the sizes of blocks and the SNR are left out.
+`auto` applies that line to a downlink slot. It keeps one node for 60 sites while that fits in a thread, and otherwise loads each to 80%. That is 12 busy sites, and such a node is about half busy over all slots. Surges, the sizes of blocks and the SNR are left out. No live run at true time has confirmed the line, or the 12%.
 
 Sixty quiet sites just fit by the line, but on this host they measured 114% of a thread. They keep their one node so that existing scenarios play as before. The large quiet scenarios that are meant for true time set about 30 sites a node themselves.
 
