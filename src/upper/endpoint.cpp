@@ -339,7 +339,8 @@ class Endpoint final : public node::Node {
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
     submission.run = site.run();
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
-    std::size_t bytes = 0;
+    std::size_t asked = 0;
+    std::size_t handed_in = 0;
     std::uint16_t with_data = 0;
     const int in_service = site.is_leaving() ? 0 : count;
     for (int eaxc = 0; eaxc < in_service; ++eaxc) {
@@ -348,16 +349,16 @@ class Endpoint final : public node::Node {
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
       if (carriers[eaxc].empty()) continue;
       with_data |= 1 << eaxc;
-      bytes += carriers[eaxc].size();
+      asked += carriers[eaxc].size();
       if (limit_.admits(pair, carriers[eaxc].size())) {
         ++submission.carriers;
-        bytes += carriers[eaxc].size();
+        handed_in += carriers[eaxc].size();
       } else {
         carriers[eaxc] = {};
         context_.count(Counter::downlink_shed);
       }
     }
-    limit_.on_submitted(index, bytes);
+    limit_.on_submitted(index, asked, handed_in);
     site.blanks().on_data(slot, with_data);
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {

@@ -46,12 +46,14 @@ class SubmissionLimit {
       server.left += part_;
     }
   }
-  /// The bytes that the site asked for in its last slot, and as many again of those that were handed in.
-  void on_submitted(int site, std::size_t bytes) {
-    lately_[site] += (static_cast<std::int64_t>(bytes) - lately_[site]) / kSlotsRemembered;
+  /// After each of a site's slots, in bytes.
+  void on_submitted(int site, std::size_t asked, std::size_t handed_in) {
+    Use& use = lately_[site];
+    use.mean += (static_cast<std::int64_t>(asked + handed_in) - use.mean) / kSlotsRemembered;
+    use.asked = static_cast<std::int64_t>(asked);
   }
   bool goes_before(int site, int other) const {
-    return std::pair(lately_[site], site) < std::pair(lately_[other], other);
+    return std::pair(lately_[site].weight(), site) < std::pair(lately_[other].weight(), other);
   }
   /// One carrier's slot. It may run into debt, or a large one would never go.
   bool admits(protocol::Pair pair, std::size_t bytes) {
@@ -79,6 +81,14 @@ class SubmissionLimit {
     std::int64_t left = 0;
   };
 
+  struct Use {
+    std::int64_t mean = 0;   ///< of what a site asked for, and again of what it had
+    std::int64_t asked = 0;  ///< in its last slot
+
+    /// By the mean alone, quiet sites that begin to surge would go before a busy neighbour for many slots.
+    std::int64_t weight() const { return std::max(mean, asked); }
+  };
+
   std::int64_t part_ = 0;
   std::int64_t port_;
   int sites_dealt_ = 0;
@@ -87,7 +97,7 @@ class SubmissionLimit {
   std::int64_t port_left_ = 0;
   Slot slot_ = slot_at(kLongAgo);
   std::vector<Server> servers_;
-  std::vector<std::int64_t> lately_;  ///< by site
+  std::vector<Use> lately_;  ///< by site
 };
 
 }  // namespace ranpool::upper

@@ -39,6 +39,19 @@ TEST_F(Submissions, AFullSiteUsesWhatQuietOnesLeave) {
   for (int slot = 0; slot < 10; ++slot) EXPECT_EQ(play(sites), 4 * (35'000 + 19 * 1000));
 }
 
+TEST(SubmissionOrder, AQuietSiteThatSurgesGoesBehindABusyOneAtOnce) {
+  SubmissionLimit limit({.sites = 2, .servers = 2, .phy = {}});
+  for (int slot = 0; slot < 200; ++slot) {
+    limit.on_submitted(0, 1000, 1000);
+    limit.on_submitted(1, 15'000, 15'000);
+  }
+  EXPECT_TRUE(limit.goes_before(0, 1));
+  limit.on_submitted(0, 80'000, 80'000);
+  EXPECT_TRUE(limit.goes_before(1, 0));
+  limit.on_submitted(0, 1000, 1000);
+  EXPECT_TRUE(limit.goes_before(0, 1));
+}
+
 TEST(SubmissionsOfManyServers, FitTheUpperNodesOwnPortAndLeaveRoomForALightSite) {
   constexpr int kSites = 4;
   constexpr int kSlots = 100;
