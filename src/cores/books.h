@@ -22,6 +22,8 @@ struct Accounts {
     SlotCounter packets;   ///< the part of it that comes before any job
     SlotCounter expected;  ///< the part of `uplink` that is for partners' grants
     SlotCounter unsure;    ///< the part of that which they have been asked for, and may yet refuse
+    SlotCounter stretch;   ///< how much longer than a slot its samples keep coming
+    SlotCounter lumps;     ///< the jobs of each own site's largest block, and of the offers that were taken
     SlotCounter redo;      ///< the largest of its blocks', which is never 0
     SlotCounter theirs;    ///< the most of any Exchange
     SlotCounter ours;      ///< the same

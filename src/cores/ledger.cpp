@@ -78,8 +78,20 @@ Ledger::Both Ledger::supply(Slot slot, Nanos time) const {
   return left;
 }
 
+// A site spreads its samples evenly, so its work is never more than one block behind an even flow. Uplink
+// just before the slot takes some of the stretch on the link, and of the cores, so then none is counted.
+double Ledger::done_in_stretch(Slot slot, double work) const {
+  const Nanos stretch = std::min(page(slot).stretch.get(slot), window_.lag);
+  if (stretch == 0 || phase(slot - 1).uplink + phase(slot - 2).uplink > 0) return 0;
+  const double flowing = work - real(page(slot).lumps.get(slot));
+  if (flowing <= 0) return 0;
+  const double time = real(kSlotTime + stretch) * flowing / work;
+  const double more = std::min(flowing, rate_.crash * time) - rate_.usual * real(window_.early);
+  return std::max(std::min(more, supply(slot, stretch).usual), 0.0);
+}
+
 // Later slots' packets come before this slot's jobs. Those of a slot like it are taken to be like its own.
-Ledger::Both Ledger::limit(Slot slot, Both left, Nanos packets) const {
+Ledger::Both Ledger::limit(Slot slot, Nanos packets) const {
   const Phase& own = phase(slot);
   const auto ahead = [&](Nanos time) {
     double work = 0;
@@ -93,8 +105,8 @@ Ledger::Both Ledger::limit(Slot slot, Both left, Nanos packets) const {
   const Nanos whole = usual + window_.whole - window_.usual;
   // Under TDD, late samples move the window from slots that have no downlink into those that have.
   const Both before = supply(slot, window_.lag);
-  return {supply(slot, window_.lag + usual).usual - before.usual - ahead(usual) - left.usual,
-          supply(slot, window_.lag + whole).crash - before.crash - ahead(whole) - left.crash};
+  return {supply(slot, window_.lag + usual).usual - before.usual - ahead(usual),
+          supply(slot, window_.lag + whole).crash - before.crash - ahead(whole)};
 }
 
 // A partner cannot refuse what is left to it, and half of its time is for its own sites. So twice that must
@@ -113,37 +125,37 @@ Ledger::Demand Ledger::demand(Slot slot, Nanos more, Nanos ours) const {
         std::clamp(std::max((booked - expected) / (expected + theirs), 1 - unsure / expected), 0.0, 1.0);
   const double excused = (1 - counted) * expected;
   const double uplink = booked - excused;
-  return {{uplink, std::max(uplink + counted * theirs, 2 * real(std::max(ours, in.ours.get(slot))))},
+  return {{uplink, uplink + counted * theirs, 2 * real(std::max(ours, in.ours.get(slot)))},
           std::max<Nanos>(in.packets.get(slot) - static_cast<Nanos>(excused), 0),
           excused};
 }
 
 // The crash is now. A later one would add nothing more to this slot, and later slots are tested in their
 // turn.
-Ledger::Both Ledger::left_by(Slot slot) const {
+Ledger::Load Ledger::left_by(Slot slot) const {
   const double backlog = real(accounts_.backlog.load(std::memory_order_relaxed));
-  Both left{backlog, backlog};
+  Load left{backlog, backlog, backlog};
   for (Slot at = present_; at < std::min(slot, present_ + accounts_.pages.size()); ++at) {
-    const Both more = demand(at).work;
+    const Load more = demand(at).work;
     const Both done = supply(at, kSlotTime);
     // Behind other slots' samples the shards are idle for less time than the sum of the cores says.
     const double before = more.usual + real(page(at - 1).uplink.get(at - 1));
     const double least = -std::max(done.usual - kCrowding * before, 0.0) * real(window_.early) / kSlotTime;
     left = {std::max(left.usual + more.usual - done.usual, least),
-            std::max(left.crash + more.crash - done.crash, least)};
+            std::max(left.crash + more.crash - done.crash, least),
+            std::max(left.handed + more.handed - done.crash, least)};
   }
   return left;
 }
 
 void Ledger::look_at(Slot slot) {
   slot_ = std::max(slot, present_);
-  const Both left = left_by(slot_);
-  left_ = left;
-  limit_ = limit(slot_, left, 0);
-  const Both less = limit(slot_, left, kSlotTime);
+  left_ = left_by(slot_);
+  limit_ = limit(slot_, 0);
+  const Both less = limit(slot_, kSlotTime);
   per_packet_ = {(limit_.usual - less.usual) / kSlotTime, (limit_.crash - less.crash) / kSlotTime};
   const Nanos time = std::min(phase(slot_).until_next, window_.whole + window_.early);
-  free_ = supply(slot_, time).usual - std::max(left.usual, 0.0);
+  free_ = supply(slot_, time).usual - std::max(left_.usual, 0.0);
 }
 
 bool Ledger::has_granted() const {
@@ -157,12 +169,14 @@ Nanos Ledger::most_before(const Block& block) const {
   const Accounts::Page& in = page(slot_);
   // The first block after idle time needs no margin of its own, or a wide one would never go on a slow host.
   Nanos ours = block.partner.server < 0 ? 0 : left_to(block.partner);
-  if (block.partner.server >= 0 && (ours > 0 || left_.crash > 0 || block.is_several)) ours += block.work;
+  if (block.partner.server >= 0 && (ours > 0 || std::max(left_.crash, left_.handed) > 0 || block.is_several))
+    ours += block.work;
   const Demand with = demand(slot_, block.work, ours);
   const double packets = real(with.packets);
-  const double usual = limit_.usual - per_packet_.usual * packets;
-  const double crash =
-      limit_.crash - per_packet_.crash * packets - (with.work.crash - with.work.usual) - real(block.tail);
+  const double ahead = done_in_stretch(slot_, with.work.usual);
+  const double usual = limit_.usual + ahead - left_.usual - per_packet_.usual * packets;
+  const double crash = limit_.crash + ahead - per_packet_.crash * packets -
+                       (left_.worse_with(with.work) - with.work.usual) - real(block.tail);
   // If this host dies just before it ends a block, the partner does all of that block again.
   const Nanos others = in.redo.get(slot_);
   const double redo = others > 0 || has_queue() || block.is_several ? real(std::max(others, block.redo)) : 0;
@@ -216,18 +230,20 @@ void Ledger::expect(Slot slot, const Block& block, Nanos jobs) {
 
 // More work takes the idle time between slots first. So here that time counts as work done ahead.
 Ledger::Both Ledger::slack_from(Slot slot) const {
-  Both left = left_by(slot);
+  Load left = left_by(slot);
   Both slack{real(kNever), real(kNever)};
   for (Slot at = slot; at <= std::clamp(slot_, slot, slot + accounts_.pages.size()); ++at) {
     const Demand its = demand(at);
-    const Both more = its.work;
+    const Load more = its.work;
     if (more.crash > 0 || at == slot) {
-      const Both most = limit(at, left, its.packets);
-      slack = {std::min(slack.usual, most.usual - more.usual),
-               std::min(slack.crash, most.crash - more.crash)};
+      const Both most = limit(at, its.packets);
+      const double ahead = done_in_stretch(at, more.usual);
+      slack = {std::min(slack.usual, most.usual + ahead - left.usual - more.usual),
+               std::min(slack.crash, most.crash + ahead - left.worse_with(more))};
     }
     const Both done = supply(at, kSlotTime);
-    left = {left.usual + more.usual - done.usual, left.crash + more.crash - done.crash};
+    left = {left.usual + more.usual - done.usual, left.crash + more.crash - done.crash,
+            left.handed + more.handed - done.crash};
   }
   return slack;
 }
@@ -235,12 +251,13 @@ Ledger::Both Ledger::slack_from(Slot slot) const {
 // The backlog has only the jobs that have come, and not their deadline. So these slots go by their books, and
 // are taken to have had their head start. The downlink keeps the usual time that they were granted beside.
 double Ledger::slack_before(Slot slot) const {
-  const double ahead = -rate_.usual * real(window_.early);
+  const double ahead = rate_.usual * real(window_.early);
   double slack = real(kNever);
   for (Slot at = slot - 1; part_within(slot - at, window_.lag + window_.usual) > 0; --at) {
     const Demand its = demand(at);
     if (its.work.usual <= 0) continue;
-    const double spare = limit(at, {ahead, ahead}, its.packets).usual - its.work.usual;
+    const double spare =
+        limit(at, its.packets).usual + ahead + done_in_stretch(at, its.work.usual) - its.work.usual;
     slack = std::min(slack, std::max(spare, 0.0) / part_within(slot - at, window_.lag + window_.usual));
   }
   return slack;

@@ -64,11 +64,12 @@ class Ledger {
   Nanos room() const { return most_before({.tokens = 0}) - page(slot_).uplink.get(slot_); }
   /// Whether the host's own grants, with this much more, take at most half of what the test allows.
   bool leaves_half(Nanos work) const {
-    return 2 * real(page(slot_).uplink.get(slot_) - page(slot_).expected.get(slot_) + work) <= limit_.usual;
+    return 2 * real(page(slot_).uplink.get(slot_) - page(slot_).expected.get(slot_) + work) <=
+           limit_.usual - left_.usual;
   }
   /// Whether a block would be the slot's first, or end in time if no server is lost.
   bool fits_without_margin(Nanos work) const {
-    return page(slot_).redo.get(slot_) == 0 || demand(slot_, work).work.usual <= limit_.usual;
+    return page(slot_).redo.get(slot_) == 0 || demand(slot_, work).work.usual <= limit_.usual - left_.usual;
   }
   bool has_queue() const { return left_.usual > 0; }
   /// Whether any booked slot has a block.
@@ -83,6 +84,10 @@ class Ledger {
   void expect(Slot slot, const Block& block, Nanos jobs);
   /// This much more of that work, or less, has only been asked of the partner.
   void doubt(Slot slot, Nanos work) { page(slot).unsure.add(slot, work); }
+  /// The sites spread its samples over this much more than a slot.
+  void stretch(Slot slot, Nanos time) { page(slot).stretch.raise(slot, time); }
+  /// Some jobs of the slot may all come at once, since they are one block's. It may be negative.
+  void add_lump(Slot slot, Nanos jobs) { page(slot).lumps.add(slot, jobs); }
   /// Work that starts now, and that nothing can refuse either.
   void add_unplanned(Nanos work) { page(present_).uplink.add(present_, work); }
   void add_received(Slot slot, Nanos work) {
@@ -119,8 +124,18 @@ class Ledger {
     double received = 0;
   };
 
+  /// Work with no fault, if the partner with the most were lost now, and for a partner if this host were.
+  /// Only one of the two can be, so each has its own running sum.
+  struct Load {
+    double usual = 0;
+    double crash = 0;
+    double handed = 0;
+
+    double worse_with(const Load& more) const { return std::max(crash + more.crash, handed + more.handed); }
+  };
+
   struct Demand {
-    Both work;
+    Load work;
     Nanos packets = 0;
     double excused = 0;  ///< what is booked, but not counted
   };
@@ -133,15 +148,17 @@ class Ledger {
   Accounts::Page& page(Slot slot) const { return accounts_.pages[slot]; }
   /// What the downlink leaves of the cores, in this time from the slot's last sample.
   Both supply(Slot slot, Nanos time) const;
-  /// The most uplink work that passes the test, in a slot with these packets.
-  Both limit(Slot slot, Both left, Nanos packets) const;
+  /// How much more of a slot's `work` is done before its last sample, because its samples are stretched.
+  double done_in_stretch(Slot slot, double work) const;
+  /// The most uplink work that passes the test in a slot with these packets, what is left to it included.
+  Both limit(Slot slot, Nanos packets) const;
   /// Of a slot with `more` granted, of which one partner would be left at least `ours`.
   Demand demand(Slot slot, Nanos more = 0, Nanos ours = 0) const;
   Nanos left_to(const Partner& partner) const {
     return accounts_.exchanges[partner.server][slot_].ours.get(slot_) * partner.owners;
   }
   /// What earlier slots leave undone at this slot's last sample.
-  Both left_by(Slot slot) const;
+  Load left_by(Slot slot) const;
   Both slack_from(Slot slot) const;
   /// What could be added in this slot, for the sake of earlier ones whose windows reach into it.
   double slack_before(Slot slot) const;
@@ -164,7 +181,7 @@ class Ledger {
   Both limit_;       ///< with no packets
   Both per_packet_;  ///< what that falls by, since later slots are likely to have as many
   double free_ = 0;
-  Both left_;
+  Load left_;
 };
 
 }  // namespace ranpool::cores

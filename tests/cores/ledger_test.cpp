@@ -134,6 +134,13 @@ TEST_F(TwoCores, OnePartnerIsLeftHalfOfItsTimeForItsOwnSites) {
   EXPECT_TRUE(ledger.fits({.work = kSmall, .partner = kOther}));
 }
 
+TEST_F(TwoCores, TheMarginsForItsOwnCrashAndForAPartnersDoNotAddUp) {
+  ledger.look_at(kLead - 1);
+  ASSERT_TRUE(ledger.try_add({.work = kSlotOfWork, .partner = kPartner}));
+  ledger.expect(kLead, {.partner = kOther}, micros(1200));
+  EXPECT_EQ(fill(kLead), 2 * kWindow.whole - micros(1200));
+}
+
 TEST_F(TwoCores, ServersThatDieTogetherShareThatHalf) {
   Nanos all = 0;
   for (Slot slot = 0; slot <= kLead; ++slot) all += fill(slot, {.work = kSmall, .partner = {1, 1, 3}});
@@ -181,6 +188,27 @@ TEST(Tdd, LateSamplesMoveTheWindowIntoTheDownlinksSlots) {
   };
   EXPECT_EQ(room_with(0), kSlotOfWork);
   EXPECT_EQ(room_with(kSlotTime), kSlotOfWork - kDownlink);
+}
+
+TEST(Tdd, NarrowBlocksAreDecodedDuringAStretchButWideOnesMayComeAtItsEnd) {
+  constexpr Nanos kStretch = micros(600);
+  static constexpr Ledger::Window kShort{
+      .early = micros(200), .usual = micros(400), .whole = micros(400), .lag = kStretch};
+  const auto room = [&](const Rhythm& pattern, Nanos lumps) {
+    Accounts books{16, 3};
+    Ledger ledger(books, pattern);
+    ledger.advance(0, {kCores, kCores}, kShort, 0);
+    ledger.stretch(kLead, kStretch);
+    ledger.add_lump(kLead, lumps);
+    ledger.look_at(kLead);
+    Nanos work = 0;
+    while (ledger.try_add({kSmall})) work += kSmall;
+    return work;
+  };
+  const Nanos after_it = 2 * (kShort.early + kShort.usual);
+  EXPECT_EQ(room({0, 0, 0, 0, 1}, kSmall), after_it + 2 * kStretch);
+  EXPECT_EQ(room({0, 0, 0, 0, 1}, 2 * kShort.usual + kSmall), after_it);
+  EXPECT_EQ(room({0, 0, 0, 1, 1}, kSmall), after_it);
 }
 
 TEST(Tdd, ASuddenDownlinkHasOnlyWhatTheUplinkSlotBeforeItLeaves) {

@@ -184,7 +184,9 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
   }
   way_of(posting.direction).tokens.rank(posting, requests);
   double bytes = 0;
+  Nanos largest = 0;
   for (Request& request : requests) {
+    largest = std::max(largest, request.work.jobs);
     // The oldest goes whatever its size, or a large one never would.
     bytes += request.bytes;
     if (bytes > settings_.site_gbps / 8 * kSlotTime * slots && &request != requests.data())
@@ -197,7 +199,13 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
       request.refuse(settings_.site_gbps < settings_.port_gbps ? Cause::kSiteLink : Cause::kPort);
     queue.requests.push_back(request);
   }
-  if (posting.direction == Direction::kUplink) stretcher_.on_asked_by_a_site(slot, bytes);
+  if (posting.direction != Direction::kUplink) return;
+  stretcher_.on_asked_by_a_site(slot, bytes);
+  if (const Nanos stretch = samples(slot).end() - kSlotTime; stretch > 0) {
+    cores::Ledger& lane = cores_.lane(posting.place.lane);
+    lane.stretch(slot, stretch);
+    lane.add_lump(slot, largest);
+  }
 }
 
 Nanos TrunkAdmission::decide(Direction direction, Nanos now, std::vector<Request>& answers) {
@@ -370,9 +378,13 @@ bool TrunkAdmission::is_settled(Slot slot, Nanos now) const {
 
 void TrunkAdmission::take_offer(Request& request) {
   cores_.look_at(request.place.slot);
+  cores::Ledger& lane = cores_.lane(request.place.lane);
+  lane.add_lump(request.place.slot, request.work.jobs);
   const std::optional<Cause> cause = cores_.try_uplink(request);
   request.answer = Answer::kGranted;
-  if (cause) request.refuse(*cause);
+  if (!cause) return;
+  request.refuse(*cause);
+  lane.add_lump(request.place.slot, -request.work.jobs);
 }
 
 std::optional<protocol::LinkReport> TrunkAdmission::take_report(Nanos now, Nanos& wake) {
