@@ -74,7 +74,7 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   const std::int64_t samples = attempt.link_bytes / settings.uplink_copies;
   // The block itself goes to one of the two.
   attempt.work = {cost.total(), uplink_packets(settings, samples, block_bytes), samples + block_bytes / 2};
-  attempt.serial = cost.serial();
+  attempt.serial = cost.serial() + copying(block_bytes);
   attempt.code_blocks = static_cast<std::uint16_t>(cost.code_blocks);
   // Each part costs all of the block's packets and estimation, so smaller ones would win little and take very
   // many attempts.

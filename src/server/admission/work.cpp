@@ -18,8 +18,10 @@ Nanos crossing(const protocol::Settings& settings, std::int64_t link_bytes) {
 
 }  // namespace
 
+Nanos copying(std::int64_t block_bytes) { return kPassesOverABlock * block_bytes / kBytesPerNano; }
+
 Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes, std::int64_t block_bytes) {
-  return kPerBlock + crossing(settings, link_bytes) + kPassesOverABlock * block_bytes / kBytesPerNano;
+  return kPerBlock + crossing(settings, link_bytes) + copying(block_bytes);
 }
 
 Nanos reading(int mtu, std::int64_t link_bytes) {

@@ -36,6 +36,8 @@ inline std::int32_t signed_on_wire(std::int64_t amount) {
 /// Fetching a job from another core's cache. Without it, slots of many small blocks would be underestimated.
 inline constexpr Nanos kPerJob = 500;
 
+/// What a decoded block's own bytes cost a holder's shard. Its ACK waits for that.
+Nanos copying(std::int64_t block_bytes);
 /// What an uplink block costs each server of its pair: its samples, its copy, its ACK and its relay.
 Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes, std::int64_t block_bytes);
 /// The part of that which is receiving and verifying samples, and so is for any core: see node::Readers.
