@@ -165,6 +165,20 @@ TEST_F(OwnMac, EachFailureIsCombinedWhateverItsVersionUntilTheFifthStartsAfresh)
   EXPECT_EQ(send(0).pusch.transmission, 0);
 }
 
+TEST_F(OwnMac, APartThatHasPassedIsCombinedOnlyWithAnotherVersion) {
+  std::vector<int> transmissions;
+  for (const int version : {0, 0, 0, 2, 2}) {
+    const auto block = plan({whole_pdu(3, [&](auto& pdu) { pdu.rv_index = version; })}).at(0);
+    transmissions.push_back(block.pusch.transmission);
+    mac->on_outcome(block, {.end = End::kFailed,
+                            .t = slot_end(slot) + micros(600),
+                            .samples_sent = slot_end(slot),
+                            .server = {},
+                            .in_part = true});
+  }
+  EXPECT_THAT(transmissions, ElementsAre(0, 0, 0, 1, 1));
+}
+
 TEST_F(OwnMac, ANewLifeCarriesOnWithAMacThatKeptItsUesAndOtherwiseEndsThem) {
   end(send(0), End::kAcked);
   send(1);

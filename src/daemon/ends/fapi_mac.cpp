@@ -415,9 +415,10 @@ bool FapiMac::may_pass(const ru::PlannedBlock& block) const {
 void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   const phy::Pusch& pusch = block.pusch;
   Process& open = process(pusch.user, block.seq);
-  open.heard = outcome.end == End::kFailed      ? Heard::kSurely
-               : outcome.samples_sent != kNever ? Heard::kMaybe
-                                                : Heard::kNot;
+  // Where a part has passed, the next needs no more receptions than it had.
+  open.heard = outcome.end == End::kFailed && !outcome.in_part ? Heard::kSurely
+               : outcome.samples_sent != kNever                ? Heard::kMaybe
+                                                               : Heard::kNot;
   if (open.heard != Heard::kNot) ++open.as_fourth;
   if (pusch.transmission + 1 < phy::kMaxTransmissions) open.as_fourth = 0;
   open.waits_for_mark = outcome.waits_for_mark;

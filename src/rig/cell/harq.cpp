@@ -279,7 +279,8 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
     pass_acked(block.user);
   } else if (outcome.end == End::kFailed) {
     if (block.failures < UINT8_MAX) ++block.failures;
-    block.transmission = (block.transmission + 1) % phy::kMaxTransmissions;
+    // Where a part has passed, one more reception would only make the next part dearer.
+    if (!outcome.in_part) block.transmission = (block.transmission + 1) % phy::kMaxTransmissions;
   } else if (block.waited < UINT8_MAX) {
     ++block.waited;
   }
