@@ -40,7 +40,6 @@ class Job {
   // Set by the runtime.
   bool completed = false;  ///< `finish` ran: the job was neither cancelled nor dropped part of the way
   Nanos spent = 0;         ///< core time of all its steps, in air time
-  Nanos spent_alone = 0;   ///< the part in `prepare` and `finish`, if it has several tasks
   int next_task = 0;
   int tasks_running = 0;
 };

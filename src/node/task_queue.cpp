@@ -41,7 +41,6 @@ TaskQueue::TaskQueue(int lanes, std::size_t capacity) : lanes_(lanes), done_(cap
 void TaskQueue::push(Job& job) {
   job.completed = false;
   job.spent = 0;
-  job.spent_alone = 0;
   job.next_task = 0;
   job.tasks_running = 0;
   enqueue(job, next_order_++, false);
@@ -94,7 +93,6 @@ void TaskQueue::pop(Heap& heap) {
 std::optional<Step> TaskQueue::complete(const Step& step, Nanos spent, Nanos now) {
   Job& job = *step.job;
   job.spent += spent;
-  if (step.kind == Step::Kind::kPrepare || step.kind == Step::Kind::kFinish) job.spent_alone += spent;
   if (step.kind == Step::Kind::kPrepare) {
     enqueue(job, step.order, true);
     return std::nullopt;
