@@ -1,6 +1,6 @@
 # As sim-server-takeover-early-in-surge, with every core in a code block of about 200 us.
 # open bug: T3
-# seeds: 403 to 414
+# seeds: 403 to 426
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: failovers[0].reassign_us <= 300
 duration_s: 0.05
