@@ -97,7 +97,7 @@ The finished change was then played by turns with be579079, on three more seeds 
 | | after, with parts of the old size | 66, 71, 53 | 48, 47, 50 | 98.05, 97.16, 98.10 | | 11, 11, 11 |
 
 At three carriers a core, two runs are now within the limits of *carried* for delay, rate, errors and blank slots. Their offered load was not printed. Four is not carried, and UDP was not played.
-Every run of the peak cells broke promise 5, and they are late a little more often than before. So the price of retransmissions was not the whole cause. The rest was not traced. One lead is that a wide block's gathering, check and digest run on one core, and are in no table.
+Every run of the peak cells broke promise 5, and they are late a little more often than before. So the price of retransmissions was not the whole cause. The rest was [traced later](wide-blocks-and-stretched-windows.md#why-peak-cells-are-late).
 
 ## Wrong guesses, and what failed
 

@@ -111,12 +111,12 @@ In the uplink that is what it was granted and what still waits in its devices, s
 
 A block that does not fit its owner is offered to the site's standby, which gets the samples anyway.
 A standby holds its own refusal back while the site hears the owner, until the owner's answer must have left.
-A retransmission is priced for each reception that it combines. A block that one server cannot decode in time is decoded in parts, over several attempts. A part is at least half as much work as the block's packets. The code blocks that have passed are kept for as long as plans name the block.
+A retransmission is priced for each reception that it combines, and a part that has passed adds none. A block that one server cannot decode in time is decoded in parts, over several attempts. A part is at least half as much work as the block's packets. The code blocks that have passed are kept for as long as plans name the block.
 One whose parts need more attempts than its site keeps takes one more, to become its own third copy.
 
 ### Cores
 
-A slot's *window* runs from its last sample to its last useful result, which is 1,310 us by default, and starts later if its samples are stretched. 92% of it is booked, and idle cores start up to 500 us sooner, on the samples that come first. That head start shrinks if the two slots before it have uplink work.
+A slot's *window* runs from its last sample to its last useful result, which is 1,310 us by default, and starts later if its samples are stretched. 92% of it is booked, and idle cores start up to 500 us sooner, on the samples that come first. That head start shrinks if the two slots before it have uplink work. If they can have none, the cores also work during a stretch, on all but each site's largest block.
 Jobs run earliest deadline first, so there is one test. These must together fit in the window:
 
 - what earlier slots leave undone, starting from the jobs that are really unfinished;
@@ -129,7 +129,7 @@ Jobs run earliest deadline first, so there is one test. These must together fit 
 | This server | `pool.silence_us`, up to a fifth of the window, and the time to decode the slot's largest block again. That comes first out of the 14% of the cores that is never handed out |
 | A partner | What the failure domain with the most has granted for all of the booked slots, while downlink that is not granted yet gives way. A server also leaves a partner no more than half of what the test allows, packets included |
 
-The larger of the two counts. Only a lone block after idle time goes without a margin of its own. For eight slots after a partner falls silent, its grants are real work, and the test leaves the downlink its time beside them.
+The larger of the two counts. What a host leaves to a partner has a running sum of its own. Only a lone block after idle time goes without a margin of its own. For eight slots after a partner falls silent, its grants are real work, and the test leaves the downlink its time beside them.
 
 A server cannot refuse what its partners grant, and they answer at the same moment as it does. So it books at most half of the window until as many plans have come as for the last slot, or 40% of the time for admission has gone.
 It then counts all that its partners were asked for, less what they offer to it, until they say what they have granted. That counts for no more than it grants itself, so two partners that are both asked too much take half each.

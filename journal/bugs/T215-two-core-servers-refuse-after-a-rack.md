@@ -9,6 +9,8 @@
 **Cause.** A lost rack's site may move to a server that already owns one, however many others are idle. The margins for the next crash then leave too little of two cores.
 Refusals go on through the run, so neither the first slots' windows nor the moment of the crash explains them.
 
+**Mended in part.** The margins for a host's own crash and for its partner's [added up](../wide-blocks-and-stretched-windows.md). With a sum for each, `size` answered 18 servers. But that held in only two of three runs, and the search took refusals for the cores as a want of link: it asked for 47 Gbit/s, where its estimate was 1.2.
+
 **Tried.** Each of these alone let the search's first run hold on 27 servers or fewer. Each weakens the margin for a crash, and none was played against surges.
 
 - Handing out 95% of the cores, for 86%.

@@ -14,6 +14,7 @@ Code that was built, measured and left out. The files here are not compiled.
 | A faster receiver | `faster_receiver.patch`, on commit 7232c5b6 | the same |
 | Admission for TDD | `tdd_admission.patch`, on commit 7232c5b6 | the same |
 | A replay of an upper node, and one outbox for large submissions | `upper_replay.patch`, on commit d59b177a | [what an upper node costs](../upper-node-cost.md) |
+| A learnt price for a block's serial steps, and smaller parts | `serial_price.patch`, on commit 6b150407 | [wide blocks](../wide-blocks-and-stretched-windows.md#what-failed) |
 | One core does a server's whole round | `whole_rounds.cpp`, which commit ccd084e1 replaced | [the turn](../the-turn.md) |
 | Paired minima in the decoder | `paired_minima.h`, written for commit 2f038773 | [cold caches](../cold-caches.md) |
 | Zigzag checks in the decoder | `zigzag_checks.h`, written for commit 80189d7a | [the decoder's schedule](../decoder-schedule.md) |
