@@ -108,7 +108,7 @@ TEST(Draw, ChangesTheMapInEveryWayAndReplaysToRebootedNodesWithWrongClocks) {
         replayed_to.insert(event.node.kind());
     }
   }
-  EXPECT_EQ(changes.size(), 10U);
+  EXPECT_EQ(changes.size(), 14U);
   EXPECT_EQ(blinded.size(), 6U);
   EXPECT_EQ(replayed_to.size(), 3U);
 }

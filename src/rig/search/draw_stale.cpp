@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "protocol/placement.h"
 #include "rig/search/draw.h"
@@ -10,18 +11,21 @@ namespace {
 using Action = Event::Action;
 using Change = Event::Change;
 
+constexpr std::uint64_t kGrowthLabel = 0x67726F77;
+
 /// Tells stories, one after another or on top of each other, in which a node acts on what was once true.
 /// Any step of one may be left out or hit another node.
 class StaleDraw : StoryDraw {
  public:
   using StoryDraw::StoryDraw;
 
-  void draw() {
+  void draw(bool grows) {
     at_ = dice_.chance(0.15) ? between(0, millis(10)) : between(millis(10), millis(40));
-    for (int left = dice_.pick({1, 1, 1, 2, 2, 3}); left > 0; --left) {
+    if (grows) pool_grows();
+    const int told = std::ranges::any_of(events_, &Event::is_an_apply) ? 1 : 0;
+    for (int left = dice_.pick({1, 1, 1, 2, 2, 3}) - told; left > 0; --left) {
       const Nanos began = at_;
-      site_ = NodeId::site(dice_.below(settings_.sites));
-      upper_ = NodeId::upper(settings_.upper_of_site(site_.index()));
+      choose_a_site();
       using Self = StaleDraw;
       (this->*dice_.pick({&Self::servers_return, &Self::servers_return, &Self::servers_stay_out,
                           &Self::site_returns, &Self::site_returns, &Self::change_at_random,
@@ -34,6 +38,10 @@ class StaleDraw : StoryDraw {
   }
 
  private:
+  void choose_a_site() {
+    site_ = NodeId::site(dice_.below(settings_.sites));
+    upper_ = NodeId::upper(settings_.upper_of_site(site_.index()));
+  }
   NodeId any_node() { return dice_.pick({server(), site_, upper_}); }
   std::vector<NodeId> all_servers() const {
     std::vector<NodeId> servers(settings_.servers);
@@ -118,11 +126,57 @@ class StaleDraw : StoryDraw {
         std::clamp(dice_.pick({1, 1, 2, 2, 3}), 1, std::max(1, failure_domains(settings_) - 2)));
   }
 
-  /// They come back on the far side of a split, serve the site there, and then the site forgets.
+  /// The nodes that each of up to three changes brings, in the order of the changes.
+  std::vector<std::vector<NodeId>> steps_of_growth() {
+    std::vector<std::vector<NodeId>> steps(dice_.pick({1, 1, 2, 3}));
+    std::map<NodeKind, int> counts = {{NodeKind::kServer, settings_.servers},
+                                      {NodeKind::kSite, settings_.sites},
+                                      {NodeKind::kUpper, settings_.uppers}};
+    for (std::vector<NodeId>& step : steps) {
+      const auto bring = [&](NodeKind kind, int least) {
+        while (counts[kind] > least && dice_.chance(0.7)) step.emplace_back(kind, --counts[kind]);
+      };
+      bring(NodeKind::kServer, std::max(2, settings_.domains));
+      bring(NodeKind::kSite, 1);
+      bring(NodeKind::kUpper, counts[NodeKind::kSite]);
+    }
+    std::erase(steps, std::vector<NodeId>{});
+    std::ranges::reverse(steps);
+    return steps;
+  }
+
+  /// Some nodes read of it late, or restart in the middle, perhaps with a folder from before.
+  void pool_grows() {
+    for (const std::vector<NodeId>& nodes : steps_of_growth()) {
+      choose_a_site();
+      const Nanos applied = at_;
+      change(Change::kApply, nodes, applied);
+      std::vector<NodeId> servers;
+      std::vector<NodeId> others;
+      const bool splits = dice_.chance(0.4);
+      for (const NodeId node : nodes) (splits && is_server(node) ? servers : others).push_back(node);
+      at_ += dice_.chance(0.5) ? moment() : downtime();
+      if (!others.empty()) change(Change::kAdd, others, at_);
+      for (int left = dice_.pick({0, 1, 1, 2}); left > 0; --left) {
+        const Nanos start = between(applied, at_ + millis(20));
+        const NodeId victim = any_node();
+        restart(victim, 0.5, start, start + downtime());
+      }
+      at_ += millis(10) + downtime();
+      if (dice_.chance(0.6)) blind(applied, at_ + downtime());
+      if (!servers.empty()) add_beyond_a_split(servers, applied);
+    }
+  }
+
   void servers_return() {
     const std::vector<NodeId> back = leavers();
     const Nanos left = at_;
     take_out(back);
+    add_beyond_a_split(back, left);
+  }
+
+  /// They come on the far side of a split, serve the site there, and then the site forgets.
+  void add_beyond_a_split(const std::vector<NodeId>& back, Nanos left) {
     const Nanos split = at_;
     const Nanos added = dice_.chance(0.8) ? split + moment() : between(split - millis(10), split);
     const Nanos forgets = split + between(millis(15), millis(60));
@@ -289,7 +343,7 @@ Scenario draw_stale(std::uint64_t seed, Dice& dice) {
   Scenario scenario = draw_small_network(seed, dice);
   fit_network(scenario, dice);
   draw_spool(scenario, dice);
-  StaleDraw(scenario, dice).draw();
+  StaleDraw(scenario, dice).draw(Dice(mix(seed, kGrowthLabel)).chance(0.3));
   if (dice.chance(0.2)) draw_noise(scenario, dice);
   dice.chance(0.2) ? draw_disasters(scenario, dice) : end_with_probe(scenario);
   std::ranges::stable_sort(scenario.events, {}, &Event::start);
