@@ -49,5 +49,9 @@ second key got a path of its own and the envelope was returned in place; the two
 
 Those last blocks wait for a mark that the site can no longer send. So the manual's steps end with a new key or a removal.
 
+**With growth.** A node first derived an added site's key when it met that site, from the master that it had started with, which a rotation makes wrong. Now the
+keeper of the key file is told the count of sites before the nodes are, and derives all keys in one place. Without the store, a folder may not know the applied nodes, and
+a step would cut them off. So each node reports its version of the configuration, and a later one than the folder's holds the step up. A model found both while merging the two.
+
 **Not solved.** A node that starts with a file from before a revocation accepts the revoked key until it gets the new file. An alert and `ranpool keys status` name it.
 The simulator seals no ordinary datagram, so the search draws no change of keys.
