@@ -41,9 +41,27 @@ The configuration is a key of its own. In the map, it would have been read by ev
 
 A model found all three by reading, before any test ran.
 
+## A month's work
+
+`tests/faults/release_month.py` doubles 3 servers and 2 sites, widens a cell, moves a server, drains an upper node and rotates the keys. Each node has a network namespace, and each cell has one small block each way in every slot. These runs were on a shared Emerald Rapids virtual machine, with time stretched 100 times.
+
+| in the middle of each step | runs | slots missed in each run |
+| --- | --- | --- |
+| nothing | 6 | 0 in five runs and 11 in one, of about 15,000 |
+| etcd is down | 2 | 0 and 25, of about 26,000 |
+| a node is killed | 1 | 1,058 of 26,000. All but 5 were in the steps that killed a site or an upper node |
+
+No acknowledged block was lost. Each run that missed slots also missed some in a first step that does nothing, and the hypervisor then took up to a third of the CPUs. Stretched only 50 times, four undisturbed runs missed 0, 20, 26 and 78.
+
+## The search
+
+Three in ten `stale` schedules try to add servers, sites and upper nodes, in up to three versions, among restarts, old folders, splits and late readers. In 4,500 schedules a pool grew 1,499 times. Two failed without any growth, by a mistake of the checker that has been mended.
+
+In a simulated doubling of 24 sites on 4 servers, no old site had a blank slot, and no attempt was missed. The rig's new sites all started with a backlog, and 5 of the 24 old ones had some attempts refused. Planned spares gave the same totals.
+
 ## Not done
 
-- The simulator and its searches do not draw these changes. Whole pools take them on the tests' virtual clock, which has no link rates or core time, and as live processes in stretched time. Nothing was measured at true time or in a full pool.
+- The search draws no change of carriers. Whole pools take those on the tests' virtual clock, which has no link rates or core time, and as live processes in stretched time. Nothing was measured at true time.
 - In 200 schedules on that clock, servers and the upper node restarted with any version under 1% loss, and every acknowledged block came once. No site reboots in them, so no test is known to fail without the rule that keeps the roll.
 - Nearly every site's pair moves when a count changes, since the placement is computed afresh. Each moves as it does to a server that has returned. Keeping the old pairs would need them stored too.
 - Under DPDK, running servers do not join the multicast groups of new ones. No change was played under DPDK at all.
