@@ -41,6 +41,15 @@ TEST_P(Interfered, AUselessAntennaCostsOnlyItsOwnShare) {
   }
 }
 
+// A lone code block searches for a false antenna after it fails. Several share a search that is made at once.
+TEST_P(Interfered, AUselessAntennaIsLeftOutOfABlockOfSeveralCodeBlocks) {
+  ASSERT_GT(make_pusch({}, 0, 0, {.rb_size = 24, .mcs = 13}).code_blocks(), 1);
+  const double snr_db = waterfall(13, 24).half_db - 10 * std::log10(3) + 1.2;
+  for (Kind kind = {}; Interference::hits_an_antenna(kind);
+       kind = static_cast<Kind>(static_cast<int>(kind) + 1))
+    EXPECT_EQ(failures({.phy = {.antennas = 4}}, {kind, 25}, 24, 13, snr_db, 3), 0) << name_of(kind);
+}
+
 TEST_P(Interfered, AJammerOnATenthOfThePrbsCostsNoMoreThanBlankingThem) {
   const double blanked_db = waterfall(9, 30).half_db + 1.2;
   ASSERT_GE(failures({}, {Kind::kJammer, 0, true}, 30, 9, blanked_db - 0.3, 10), 5);
