@@ -39,7 +39,11 @@ The two rows of stress also had the price below, and counts so small vary by cha
 | --- | --- | --- | --- |
 | Stress | 13 | 9 | 1.049 |
 | Stress on fresh seeds | 12 | 7 | 1.047 |
-| The 115 of 400 fresh surges, half with `DDDSU`, in which the cores refuse anything | 0 | 0 | 1.011 |
+| 400 fresh surges, from seeds 330000000 as drawn and 331000000 with `DDDSU` | 0 | 1 | 1.003 |
+
+That one, seed 330000126, misses one block of a dead server as a rack dies. The cores refuse nothing in it, and neither version is late on 12 other seeds of it. It was not traced.
+
+`field.yaml` now holds 49 sites, against 57 with no admission through a crash. `capacity.yaml` with `DDDSU` holds 84, against 104.
 
 **This set was not played live**, so its gains are leads.
 
@@ -53,7 +57,7 @@ The two rows of stress also had the price below, and counts so small vary by cha
 | The price | 7, 1, 10, 5 | 157, 178, 341, 804 |
 | The price, the copy and smaller parts | 4, 4, 1, 0 | 76, 114, 298, 551 |
 
-It was then played live with all of the changes above, by turns with c9947b9b, on three seeds. Peak cells still broke promise 5 in two runs, against three. Three busy carriers a core gained nothing.
+It was then played live with all of the changes above, by turns with c9947b9b, on three seeds. Peak cells still broke promise 5 in two runs, against three. Three busy carriers a core lost 1 to 8% of their uplink.
 Behind a thin link the busy hour lost 15 to 28% of its uplink on DPDK, and 24 to 31% on UDP, since each part sends all of its samples again. With gathering given a cost, the simulator lost 21% too: 10% by the smaller parts alone, 5% by the price alone and 1% by the copy. Without the first two it loses nothing.
 
 - A floor for the stretch at what the link needs only turned refusals for the link into refusals for the cores.

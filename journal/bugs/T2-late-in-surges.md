@@ -49,7 +49,7 @@ At true time a surge with a crash still breaks it in most plays on the default t
 
 The figures above are from before [the cores' test was rewritten](../one-demand-test.md). `cases.sim-admit-crash-as-downlink-surges` now holds on its 15 seeds, but [some drawn surges](../one-demand-test.md#a-wider-margin) still break the promise.
 
-Three peak cells that overload their pair of Zen 3 servers have [1.5 to 3% of slots late](../idle-cores-and-late-surges.md#live) at true time.
+Three peak cells that overload their pair of Zen 3 servers have [1.5 to 3% of slots late](../idle-cores-and-late-surges.md#live) at true time. Most of those [begin at the rig's site](../wide-blocks-and-stretched-windows.md#why-peak-cells-are-late).
 
 **Test.** `cases.sim-admit-late-in-a-tdd-surge`, which is marked as open.
 
