@@ -96,7 +96,7 @@ Schedule 26100146 fails as "a false gap". Its site is killed while both of its s
 
 ## Failures beyond the promises, for which the search stays strict
 
-A model traced each of these. No excuse was added, since each excuse could also hide a real loss, and they come about once in 10,000 schedules.
+A model traced each of these. No excuse was added, since each excuse could also hide a real loss, and they come about once in 10,000 schedules. By its events, 43001203 is of the second kind too.
 
 | seed | the search says | what happened |
 | --- | --- | --- |
