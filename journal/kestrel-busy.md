@@ -4,7 +4,7 @@
 
 ## Cores
 
-A model simulated `kestrel-busy.yaml` for 0.2 s with the modelled PHY. Sizes were sought on seed 1 and judged on seeds 3201 to 3203, on commits from 11136f96 to ee1a6a66. No slot was late in any run.
+A model simulated `kestrel-busy.yaml` for 0.2 s with the modelled PHY. Sizes were sought on seed 1 and judged on seeds 3201 to 3203, on commits from 11136f96 to ee1a6a66. No slot was late in any run. All of this is from before admission counted the decoding that is done during a stretched window, which should lower the sizes.
 
 | servers x cores | Gbit/s | seeds carried | PRBs refused, % | delivery p99, ms |
 | --- | --- | --- | --- | --- |
@@ -42,6 +42,11 @@ With `radio.combining: radio`, 64 cores and 300 Gbit/s carried the uplink, but l
 
 Most refused attempts were waiting for credit, while most cores were idle. That is the room that is left.
 
+## Ten times the network
+
+2,400 sites on 300 x 4 cores, 120 upper nodes and 12,000 Gbit/s were carried for 0.1 s through the crash, on seed 3204. None of 388,405 slots was late, 1.3% of PRBs were refused, and the takeover took 179 us.
+The simulation took 858 CPU-seconds on four threads, and 21 GB. Kestrel itself takes about 55 on one thread and 2 GB, for twice the air time.
+
 ## As real processes
 
 `ranpool run` played the whole scenario over UDP with the LDPC decoder: 30 servers, 12 upper nodes, the switch, and one process for the 240 sites. The host was an Emerald Rapids of 32 threads, with a load average of over 100 from other work.
@@ -51,9 +56,10 @@ Promises 1 to 4 held in each run.
 | --- | --- | --- | --- | --- | --- | --- |
 | 1,000 | 0.1 s | 1,100 | 173,868 | 0 of 38,730 | 205 us | 2.0% |
 | 500 | 0.2 s | 1,000 | 347,434 | **303** of 76,830 | 205 us | 1.2% |
+| 1,000, with the longer warm-up | 0.1 s | 1,200 | 174,449 | 0 of 38,843 | 188 us | 0 |
 
 The second broke promise 5 in two slots, in each of which the sites' one thread ran 0.9 ms late. The checker blamed the rig for only 111 of the 303.
-Most blank slots were in each run's first three. A stretched run warmed up for 10 ms, which is about what a site takes to start. It now has 15.
+In the first two runs, most blank slots were in the first three slots. A stretched run warmed up for 10 ms, which is about what a site takes to start. It now has 15.
 
 ## What grows faster than the network
 

@@ -32,7 +32,7 @@ Both checkers judge each part. The whole was rehearsed in network namespaces on 
 ## What it showed
 
 A model played each part once, on 3f74607a, with the LDPC decoder over UDP. The hosts were AMD EPYC virtual machines on a network that is tunnelled through user space. Their clocks were stepped into line before each part.
-Time was stretched, so this says nothing of speed. **Promises 1 to 4 held in every part, and no block was lost.**
+Time was stretched, so this says nothing of speed. **Promises 1 to 4 held in every part, and no block was lost.** The second checker agreed on the last three parts, and was not run on the T9 part.
 
 | part | stretch | air time | blocks acknowledged, all delivered | late slots | longest hold-up of the probe's UDP | longest stall of a real-time thread |
 | --- | --- | --- | --- | --- | --- | --- |
