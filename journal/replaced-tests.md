@@ -278,3 +278,20 @@ A second model checked these later changes.
 | `site_with_a_congested_link_blames_no_server` | Stricter, since its mark is gone |
 | `site_leaves_a_server_that_loses_only_large_packets` | Its mark is gone, and it asks for the right server. It is weaker on time: it waits up to 6 air seconds, where it allowed 0.4 |
 | `OnTime.LeavesOutOnlySlotsThatTheirOwnSiteOrTheSwitchMadeLate`, `Downlink.EachBlankSlotHasOneCause` | As strict. Their made-up delays follow the narrower rule of V302 |
+
+## The changes since 11136f96
+
+A second model read these, up to 4276b762. It planted no faults to try them, and left out the renames of c2d52e89.
+
+| test | verdict |
+| --- | --- |
+| The checker takes back an orphaning when a life finds its ledger (544d9e83, ee1a6a66) | As strict. It does so only for a user that had offered no block by then, which loses an orphan's excuses |
+| The checker counts an ending's ledger among a life's ledgers (544d9e83) | As strict. A life in which the application had a block, a gap or a report is still never passed over |
+| The second checker's rig-late slots (49b924e9) | Stricter: only a delay of the step that failed excuses a miss |
+| The second checker merges upper nodes' calls by time (c90e76da) | As strict. Its new test still finds disorder and repeats across two nodes |
+| `sim-server-takeover-behind-slow-blocks` plays 24 seeds, not 12 | The limits are the same and the old seeds stay, so a fix must pass more. While it is marked as T3, one failing seed satisfies it |
+| Two cases spell out `pool.uppers` | As strict: 1 and 4 are what one node for 60 sites gave them |
+| `ScrapesARunAndAgreesWithItsReport` exempts `key_version` and `key_file_refused` | As strict for every earlier metric. Both are new, and a run has no key files |
+| The month's work (7027071c) | **CI covers less** than when the test was new: the months with a crash, or with etcd down, in each step are played only for a release |
+| The search draws 14 kinds of change, not 10 | As strict: the count is still exact |
+| `release_port`, the stage and the fault tests' programs | They follow changed interfaces, with the same assertions |
