@@ -42,6 +42,11 @@ bool search(std::uint32_t fingerprint, protocol::Settings& settings, const Hosts
 }  // namespace
 
 Hosts hosts_of_servers(const live::AddressBook& book, int servers, const Dealing& known) {
+  std::set<std::uint32_t> listed;
+  for (const auto& [node, address] : book.nodes) {
+    if (node.kind() == NodeKind::kServer) listed.insert(address.host);
+  }
+  const bool is_trial = listed.size() <= 1 && !book.nodes.empty() && book.nodes.begin()->second.is_loopback();
   Hosts hosts;
   for (int index = 0; index < servers; ++index) {
     // Servers that share a name still share a host.
@@ -51,7 +56,6 @@ Hosts hosts_of_servers(const live::AddressBook& book, int servers, const Dealing
     }
     const auto found = book.nodes.find(NodeId::server(index));
     // A spare will have a host of its own, or in a trial the one that there is.
-    const bool is_trial = !book.nodes.empty() && book.nodes.begin()->second.is_loopback();
     hosts.push_back(found != book.nodes.end() ? live::Address{found->second.host, 0}.text()
                     : is_trial                ? live::Address{book.nodes.begin()->second.host, 0}.text()
                                               : NodeId::server(index).name());

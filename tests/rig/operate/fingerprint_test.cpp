@@ -108,6 +108,25 @@ TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
   });
 }
 
+TEST_F(Fingerprint, StaysWhenThePoolGainsAServer) {
+  for (const std::string nodes : {"server-0: 127.0.0.1:1, server-1: 127.0.0.1:2, server-2: 127.0.0.1:3",
+                                  "server-0: 127.0.0.1:1, server-1: 127.0.0.2:2, server-2: 127.0.0.3:3",
+                                  "server-0: 127.0.0.1:1, server-1: 127.0.0.2:2, server-2: 127.0.0.1:3",
+                                  "server-0: 192.0.2.1:1, server-1: 192.0.2.2:2, server-2: 192.0.2.3:3",
+                                  "server-0: 192.0.2.1:1, server-1: 192.0.2.2:2, server-2: 192.0.2.1:3"}) {
+    const live::AddressBook book =
+        live::read_address_book(folder.write("network.yaml", "epoch_ns: 0\nnodes: {" + nodes + "}"));
+    protocol::Settings first;
+    first.servers = 3;
+    daemon::take_from_book(first, book);
+    protocol::Settings grown = first;
+    grown.founding = std::make_shared<const protocol::Settings>(first);
+    grown.servers = 4;
+    daemon::take_from_book(grown, book);
+    EXPECT_EQ(protocol::fingerprint_of(grown), protocol::fingerprint_of(first)) << nodes;
+  }
+}
+
 TEST_F(Fingerprint, ChangesWithAnyCarriersWidthAndAnySitesFibre) {
   EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,106,10"));
   EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,51,5"));
