@@ -71,3 +71,29 @@ interface itself, and most datagrams are small.
 
 That the warm benchmark would predict the cost of subkeys. It gives about 4 ns a datagram, and live it is about 30. In a profile the look-up is a quarter
 of the rise, and most of the rest is inside GMAC, probably because more keys are each used less often and fall out of the cache.
+
+## AEGIS, built and not applied
+
+`paths/aegis.patch` replaces GMAC by AEGISMAC-128X2. GMAC takes 7% of a busy server on Zen 3, which multiplies without carries slowly and does AES rounds quickly.
+
+Live there, sealing and checking took 6.2 to 6.8 us a busy carrier-slot with GMAC, and 2.6 to 2.9 with AEGIS, in six runs of each by turns. The second build also received 5 kB less, which is about 0.2 us of that (est). [The roofline](roofline.md#a-second-attempt) has the runs.
+
+**With AVX-512 it gains nothing.** These are nanoseconds for one warm tag, over three medians by turns on a loaded Emerald Rapids. At about 11 datagrams a carrier-slot that is a loss of about 0.6 us there (est), less what GMAC's 1 kB of tables a key cost when cold. No live run on such a host was made.
+
+| bytes | 101 | 1,470 | 8,950 |
+| --- | --- | --- | --- |
+| **AEGIS with VAES** | 96 to 119 | 156 to 186 | 399 to 523 |
+| AEGIS with AES-NI alone | 171 to 188 | 293 to 330 | 862 to 1,028 |
+| AEGIS with SSSE3 and no AES instructions | about 3,000 | about 6,500 | about 22,000 |
+| AEGIS in portable code | about 130,000 | about 490,000 | about 1,250,000 |
+| GMAC at 512 bits | 47 to 58 | 94 to 106 | 378 to 394 |
+| GMAC at 256 bits | 40 to 48 | 130 to 170 | 524 to 600 |
+| OpenSSL's GMAC | 96 to 133 | 228 to 237 | 940 to 987 |
+
+All nodes must agree, so it would be the one path, and it is much less code. A key needs no expanding, and the RFC allows this MAC's nonces to repeat. So the subkeys and their cache would go, with three implementations and one library.
+Debian 12 has no library of it, so `aegis.cpp` follows the RFC on Highway's AES round. Tests hold it to the RFC's vector, and to its authors' Python at 140 lengths. It has not been run on ARM.
+
+A wrong guess was that it would be three times as fast everywhere. The first version took about 550 ns for the longest size, with a branch and a dozen copies between registers in each update.
+With its rounds in software inlined, the file also took minutes to compile. The two rows without AES instructions are from then.
+
+**Why it was left out.** Whole runs gained only about 2% on Zen 3, and hosts with AVX-512 would lose. It would put our own cryptography in place of a library's. It had met no fault test, and one of six stretched live runs with it printed only four kept promises, for a cause that was not found.

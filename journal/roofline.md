@@ -89,3 +89,60 @@ and [readers](readers.md) might go. It changes the wire, and a damaged run would
 
 - That the protocol's cost had a few large causes, such as lines that all cores write. Each was worth 0.1 us or nothing.
 - That memif's copy waits for memory. It takes 5 us of its 6 with the lines already loaded.
+
+## A second attempt
+
+**The aims were missed again.** The best trial gained about 3.5 us of 87 on Zen 3, and none was applied.
+
+By a tap in the simulator, a carrier-slot of `busy-hour.yaml` at two carriers a core has these datagrams. Confirmations nearly always ride with submissions, so cumulative ones would save no packet.
+
+| | datagrams | kB |
+| --- | --- | --- |
+| sites to servers: samples; plans and clocks | 3.7; 0.5 | 32.9; 0.1 |
+| upper nodes to servers | 0.6 | 10.6 |
+| between servers: heartbeats; dealing the link; copies, receipts and notes | 1.6; 0.5; 0.45 | 0.1; 0.05; 1.2 |
+| servers to sites | 1.2 | 7.5 |
+| servers to upper nodes | 0.24 | 1.2 |
+
+These are microseconds at 544d9e83, from one live run each at true time on a 32-vCPU EPYC without AVX-512. Finer timers than above add about 3 us (est). On UDP 46% of the uplink was refused, so its PHY did less.
+
+| stage | DPDK | real UDP packets |
+| --- | --- | --- |
+| receiving and joining | 9.5 | 17.0 |
+| the keyed check, both ways | 6.6 | 6.1 |
+| sending | 3.0 | 18.4 |
+| heartbeats, with their packets | 3.5 | 18.7 |
+| handling datagrams | 6.4 | 6.6 |
+| turns, results and the scheduler | 12.9 | 14.0 |
+| gathering samples, checking blocks, and filling the downlink's datagrams | 4.1 | 4.1 |
+| the PHY | 40.9 | 40.1 |
+
+Every copy runs at 7 to 12 GB/s, so each pass over a kilobyte costs about 0.1 us.
+
+| change | gain by itself, us | instrument | fate |
+| --- | --- | --- | --- |
+| [AEGIS in place of GMAC](keyed-check.md) | about 3.5. With AVX-512 it may cost 0.6 (est) | its stages, in six pairs of runs | `paths/aegis.patch` |
+| **The rig alone:** only the start of memif's frames is fetched | 1.1 in its stages, in each of three runs. The whole server changed by +0.6, -1.1 and -1.2 | arms | `paths/memif_starts.patch` |
+| The downlink to the owner only | about 1.3 | its stages, in those pairs | `paths/owner_only.patch` |
+| The downlink leaves three datagrams at a time | 1.8 to 2.0 in sending on UDP, and nothing on DPDK | arms | not applied, since its bursts were not tried on a full link |
+| The standby skips its check of samples, as a bound | 1.5 with GMAC, so about 0.6 now (est) | arms | not built |
+| Rounds 100 to 120 us apart | 0.5 and 2.7 of the whole server, and 2.4 on UDP | arms | lost, as before |
+| No readers, and another core takes a round only after 150 us | 1.4 and -0.3, and 2.1 on UDP | arms | lost |
+| **The rig alone:** memif's `bsize` is raised, so that it should take buffers one at a time | nothing | separate runs | lost |
+
+With AEGIS and the owner's downlink together, the whole server took 84.6, 83.0 and 84.7 us on DPDK against 84.3, 86.5 and 86.6. On UDP it took 121.6, 117.9 and 123.1 against 125.9, 126.4 and 124.1.
+So separate runs show less than the stages do. The decoder, which had not changed, was 0.5 to 2.2 us slower in those three runs on DPDK, and whether that is chance is not known.
+
+### The downlink to the owner only
+
+The standby gets a submission's header. It asks the upper node for the blocks when it suspects the owner, or when the owner has not said in time that it has sent them. The upper node keeps them for four slots.
+In 20 simulated crashes, spread over a slot, it blanked none of 75,011 slots, as before.
+But it is one more message and one more timer for 1.5%, and the upper node's own gain was not measured. It was not applied, since it had met neither the long search nor the live fault tests.
+
+### Considered, and not built
+
+- **No first transmissions for the standby** would save about 6 us (est). But a takeover then needs two trips over the fibre, which [took 514 to 582 us](takeover.md).
+- **Timers that wake a shard only for open slots** would save about 1 us (est), and nothing on a full pool. A stalled shard is noticed by its missed wake-up, so that would take longer.
+- **memif with no copy** needs the switch to copy 7.5 GB/s in an uplink slot at two carriers a core (est).
+
+On UDP the largest item left is the heartbeats, at 15% of these small servers.

@@ -21,3 +21,5 @@ Code that was built, measured and left out. The files here are not compiled.
 | Small code blocks share a vector | `shared_vector.cpp`, written for commit 27aae5fe | [shared vectors](../decoder-shared-vectors.md) |
 
 Each patch passes `git apply --check` on its commit. Most do not apply to today's code.
+
+`aegis.patch` applies to 9dfc525d, and is [another keyed check](../keyed-check.md#aegis-built-and-not-applied). `owner_only.patch` hands [the downlink to the owner only](../roofline.md#the-downlink-to-the-owner-only).
