@@ -77,3 +77,14 @@ So the estimate's link was 5 to 25% low. The cores of its boxes were from 28% lo
 The gain is mostly that a box has at least one whole core. So it is large for many quiet sites, and small for few or busy ones, where the spare server takes most of it.
 
 On 0.3.0, the answers for five networks, `region` among them, each held for 1 s on 19 or 20 of 20 other seeds, losing each server or rack in turn.
+
+## The first full searches
+
+At 11136f96, with six jobs on a loaded Intel Emerald Rapids. Each took under 18 minutes, and held in 20 of 20 final runs.
+
+| network | answer | boxes' cores | gain | CPU-minutes | GB |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel` | 5 x 13 cores, 75.5 Gbit/s | 432 | 6.6 | 75 | 14 |
+| The 240 mixed sites | 9 x 16 cores, 357 Gbit/s | 476 | 3.3 | 81 | 25 |
+
+The estimates' pools were within 16%. Their boxes were 36% and 18% low, so the guess that Kestrel's gain is under 3.4 was wrong.
