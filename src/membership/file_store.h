@@ -4,7 +4,10 @@
 
 namespace ranpool::membership {
 
-/// A file, for the nodes that share its folder. Writers lock its folder, and replace the file whole.
+/// A file, for the nodes that share its folder. Writers take no lock, since one may hold on a single host,
+/// lapse, or outlive its holder. Each writes a draft under a name of its own, removes all other drafts, reads
+/// the file again, and renames its draft into place. Of any two, one then reads the other's text or finds its
+/// own draft gone. journal/shared-folder.md has the argument.
 class FileStore final : public MapStore {
  public:
   /// With `keeps_room`, a spare file beside it lets it be written on a full disk.
@@ -17,10 +20,16 @@ class FileStore final : public MapStore {
   void wait(const Stored& known, Millis limit, const std::stop_token& stop) override;
 
  private:
-  void write(const std::string& text) const;
+  Stored read_once() const;
+  /// Throws std::system_error, also if another writer has removed its draft.
+  bool replace_once(const Stored& expected, const std::string& text);
+  bool replace_in_kept_room(const Stored& expected, const std::string& text,
+                            const std::filesystem::path& draft);
+  /// Shuts out the other writers, unless the file is no longer `expected`.
+  bool is_next(const std::filesystem::path& draft, const Stored& expected);
+  std::vector<std::filesystem::path> drafts() const;
   void keep_room(std::size_t bytes) const;
-  /// Writes the spare in place, and has the two trade names.
-  void write_in_kept_room(const std::string& text) const;
+  std::string draft_prefix() const { return file_.string() + ".draft"; }
   std::filesystem::path spare() const { return file_.string() + ".spare"; }
 
   std::filesystem::path file_;
