@@ -33,6 +33,14 @@ class Units(FaultTest):
         ranpool("configure", write("net.yaml", SMALL), "--out", "pool")
         Path("state").mkdir()
 
+    def test_units_wait_for_the_mounts_of_their_folders(self) -> None:
+        below = {"server": ["spool"], "site": [], "upper": ["spool", "shared-ledgers"]}
+        for kind, names in below.items():
+            text = unit(f"ranpool-{kind}@.service")
+            waited = " ".join(re.findall(r"^RequiresMountsFor=(.*)$", text, re.MULTILINE)).split()
+            for folder in "/var/lib/ranpool", "/etc/ranpool/keys", *(f"/var/lib/ranpool/{n}" for n in names):
+                self.assertIn(folder, waited)
+
     def test_switchs_unit_needs_no_key(self) -> None:
         ran = dry_run(unit("ranpool-switch.service"), {})
         self.assertEqual(ran.status, 0, ran.output)
