@@ -91,6 +91,7 @@ Attendant::Attendant(const Process& process)
   for (const NodeId node : process.nodes)
     process_.network.all_counters.push_back(&process.memory.counters(node));
   network_.emplace(process_.network);
+  watching_.emplace([this](bool /*last*/) { keep_watch(); });
   saving_.emplace([this](bool last) { look_after(last); });
   publish_keys();
   reading_keys_.emplace([this](bool last) {
@@ -134,7 +135,8 @@ membership::FollowerThread Attendant::follow_map() {
   if (process_.nodes.front().kind() == NodeKind::kUpper) process.turns = &process_.turns;
   for (auto& [id, counters, folder] : process.nodes) folder = process_.folder_ids.at(id);
   const protocol::Settings& settings = process_.deployment.settings;
-  return {settings, membership::open_stores(process_.options.folder, settings), std::move(process)};
+  return {settings, membership::open_stores(process_.options.folder, settings, process_.nodes.front()),
+          std::move(process)};
 }
 
 const protocol::Settings& Attendant::take_configuration(std::uint32_t version, const std::stop_token& stop) {
@@ -253,7 +255,7 @@ void Attendant::learn_dealing() {
   if (dealing && remember(*dealing)) has_misplaced_servers_ = true;
 }
 
-void Attendant::look_after(bool stopped) {
+void Attendant::keep_watch() {
   const Nanos now = process_.memory.air_time(process_.nodes.front(), timebase_);
   // The peers of a node that is stopping may have stopped first.
   for (const ops::Notice& notice : network_->look(now >= 0 && stop_asked_ == kNever))
@@ -264,8 +266,7 @@ void Attendant::look_after(bool stopped) {
     last_act = std::min(last_act, process_.memory.ring(node).last_act());
   health_.look(last_act);
   health_.listen(process_.senders.heard());
-  look_for_names();
-  learn_dealing();
+  follower_.watch();
   if (process_.memory.counters(process_.nodes.front()).get(node::Counter::spool_unread) != 0 &&
       !std::exchange(told_of_spool_, true)) {
     monitor_.log(
@@ -278,6 +279,11 @@ void Attendant::look_after(bool stopped) {
     monitor_.log(spdlog::level::warn,
                  "new traffic has ended: it was to last " + describe_duration(process_.deployment));
   }
+}
+
+void Attendant::look_after(bool stopped) {
+  look_for_names();
+  learn_dealing();
   if (process_.deployment.history_limit() == 0) return;
   // The facts are for checking the run, and the node carries on without them.
   try {
@@ -291,6 +297,7 @@ void Attendant::look_after(bool stopped) {
 
 void Attendant::finish() {
   patience_.note_stop();
+  watching_.reset();
   saving_.reset();
   archivist_.finish();
   for (const NodeId node : process_.nodes) {

@@ -76,6 +76,7 @@ class Attendant {
   void look_for_names();
   void learn_dealing();
   bool remember(const Dealing& dealing);
+  void keep_watch();
   void look_after(bool stopped);
   void save_facts(bool stopped);
   std::map<std::string, std::int64_t> counters() const;
@@ -102,6 +103,8 @@ class Attendant {
   bool told_of_end_ = false;
   history::SyncPatience patience_;
   history::Syncer syncer_{patience_};
+  /// It touches no file, so that a disk or a mount that hangs leaves no health check or gauge as it was.
+  std::optional<ops::Chore> watching_;
   std::optional<ops::Chore> saving_;
   /// Apart, so that a disk that holds up the facts holds up no revocation.
   std::optional<ops::Chore> reading_keys_;

@@ -9,25 +9,6 @@ namespace ranpool::membership {
 namespace {
 
 using nlohmann::json;
-using Clock = std::chrono::steady_clock;
-
-constexpr Millis kRequestLimit{3000};
-// For a user who is refused. A login costs etcd tens of milliseconds, and every node looks once a second.
-constexpr Millis kBetweenLogins{8000};
-constexpr int kHttpOk = 200;
-constexpr int kHttpForbidden = 403;
-constexpr int kHttpNotFound = 404;
-constexpr std::size_t kMostOfAnError = 200;
-
-/// etcd itself answered.
-struct Refusal : std::runtime_error {
-  Refusal(int http_status, const std::string& cause)
-      : std::runtime_error(fmt::format("status {}, {}", http_status, cause)),
-        of_user(http_status == kHttpForbidden || cause.find("authentication failed") != std::string::npos),
-        needs_no_login(cause.find("authentication is not enabled") != std::string::npos) {}
-  bool of_user;  ///< every member would say the same
-  bool needs_no_login;
-};
 
 const unsigned char* bytes_of(const std::string& text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -54,73 +35,6 @@ std::int64_t revision(const json& object, const char* key) {
 
 }  // namespace
 
-json EtcdStore::call_once(const std::string& method, const json& request, const std::stop_token& stop) {
-  const HttpClient::Reply reply = http_.post({url(method), request.dump(), token_, kRequestLimit}, stop);
-  json body = json::parse(reply.body, nullptr, false);
-  if (reply.status == kHttpOk && body.contains("header")) return body;
-  const bool has_message = body.contains("message") && body.at("message").is_string();
-  std::string cause = has_message ? body.at("message").get<std::string>() : reply.body;
-  cause.resize(std::min(cause.size(), kMostOfAnError));
-  std::erase_if(cause, [](unsigned char c) { return std::iscntrl(c) != 0; });
-  // The gateway's own errors are JSON.
-  if (reply.status == kHttpNotFound && !body.is_object()) {
-    cause +=
-        ": this is not etcd's JSON gateway. An etcd that is started from a configuration file needs "
-        "`enable-grpc-gateway: true` in it";
-  }
-  throw Refusal(reply.status, cause);
-}
-
-void EtcdStore::log_in(const std::stop_token& stop) {
-  if (Clock::now() < next_login_) std::rethrow_exception(refusal_);
-  try {
-    token_ = call_once("auth/authenticate", {{"name", config_.user}, {"password", config_.password}}, stop)
-                 .at("token");
-    logged_in_ = Clock::now();
-  } catch (const Refusal& refusal) {
-    // Clients get their passwords before authentication is turned on.
-    if (refusal.needs_no_login) return;
-    refusal_ = std::current_exception();
-    if (refusal.of_user) next_login_ = Clock::now() + kBetweenLogins;
-    throw;
-  }
-}
-
-// A token is good on every member, until it expires. But etcd does not always say that one is bad: a restored
-// store leaves it unanswered, and some builds close the connection. So any failure costs the token.
-json EtcdStore::call_as_user(const std::string& method, const json& request, const std::stop_token& stop) {
-  if (!token_.empty()) {
-    try {
-      return call_once(method, request, stop);
-    } catch (const Refusal& refusal) {
-      if (refusal.of_user && Clock::now() < logged_in_ + kBetweenLogins) throw;
-      token_.clear();
-    } catch (const std::runtime_error&) {
-      token_.clear();
-      // A member that hangs is not waited for twice.
-      if (config_.endpoints.size() > 1) throw;
-    }
-  }
-  if (!config_.user.empty()) log_in(stop);
-  return call_once(method, request, stop);
-}
-
-json EtcdStore::call(const std::string& method, const json& request, const std::stop_token& stop) {
-  std::string causes;
-  for (std::size_t tries = config_.endpoints.size(); tries > 0; --tries) {
-    try {
-      return call_as_user(method, request, stop);
-    } catch (const std::exception& error) {
-      causes +=
-          fmt::format("{}{}: {}", causes.empty() ? "" : "; ", config_.endpoints[endpoint_], error.what());
-      if (const auto* refusal = dynamic_cast<const Refusal*>(&error); refusal != nullptr && refusal->of_user)
-        break;
-      endpoint_ = (endpoint_ + 1) % config_.endpoints.size();
-    }
-  }
-  throw std::runtime_error("cannot use etcd at " + causes);
-}
-
 MapStore::Stored EtcdStore::read(const std::stop_token& stop) { return read_at(0, stop); }
 
 std::optional<std::string> EtcdStore::successor_of(const Stored& old, const std::stop_token& stop) {
@@ -132,7 +46,7 @@ std::optional<std::string> EtcdStore::successor_of(const Stored& old, const std:
 
 MapStore::Stored EtcdStore::read_at(std::int64_t at, const std::stop_token& stop) {
   const json reply =
-      call("kv/range", {{"key", to_base64(config_.key)}, {"revision", std::to_string(at)}}, stop);
+      client_.read("kv/range", {{"key", to_base64(key_)}, {"revision", std::to_string(at)}}, stop);
   const std::int64_t seen = revision(reply.at("header"), "revision");
   if (!reply.contains("kvs")) return {std::nullopt, 0, seen};
   const json& entry = reply.at("kvs").at(0);
@@ -140,7 +54,7 @@ MapStore::Stored EtcdStore::read_at(std::int64_t at, const std::stop_token& stop
 }
 
 bool EtcdStore::replace(const Stored& expected, const std::string& text, const std::stop_token& stop) {
-  const std::string key = to_base64(config_.key);
+  const std::string key = to_base64(key_);
   // A key that does not exist has revision 0.
   const json compare = {{"key", key},
                         {"target", "MOD"},
@@ -150,7 +64,8 @@ bool EtcdStore::replace(const Stored& expected, const std::string& text, const s
   const json txn = {{"compare", json::array({compare})}, {"success", json::array({put})}};
   // A request that times out may still be carried out. The next try, at another member, then loses to it.
   try {
-    return call("kv/txn", txn, stop).value("succeeded", false) || successor_of(expected, stop) == text;
+    return client_.write("kv/txn", txn, stop).value("succeeded", false) ||
+           successor_of(expected, stop) == text;
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}. The change may still have been made", error.what()));
   }
@@ -159,15 +74,8 @@ bool EtcdStore::replace(const Stored& expected, const std::string& text, const s
 // The watch only says when to read again, so nothing depends on its being complete.
 void EtcdStore::wait(const Stored& known, Millis limit, const std::stop_token& stop) {
   const json watch = {
-      {"create_request",
-       {{"key", to_base64(config_.key)}, {"start_revision", std::to_string(known.seen + 1)}}}};
-  // One message a line, and the first only says that the watch exists.
-  const auto has_news = [](const std::string& body) { return std::ranges::count(body, '\n') > 1; };
-  try {
-    http_.post({url("watch"), watch.dump(), token_, limit, has_news}, stop);
-  } catch (const std::runtime_error&) {
-    // The read that follows tries the other endpoints, and says what is wrong.
-  }
+      {"create_request", {{"key", to_base64(key_)}, {"start_revision", std::to_string(known.seen + 1)}}}};
+  client_.watch(watch, limit, stop);
 }
 
 }  // namespace ranpool::membership

@@ -19,6 +19,13 @@ std::vector<NodeId> followed_by(const protocol::Settings& settings,
 
 }  // namespace
 
+bool Follower::Trouble::is_news(std::string cause) {
+  constexpr std::size_t kMostCauses = 32;
+  // Such as how long a request took.
+  std::erase_if(cause, [](unsigned char c) { return std::isxdigit(c) != 0; });
+  return causes_.size() < kMostCauses && causes_.insert(std::move(cause)).second;
+}
+
 Follower::Follower(const protocol::Settings& settings, Stores stores, Process process)
     : settings_(&settings),
       store_(stores.map),
@@ -35,7 +42,8 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
   std::optional<MapStore::Stored> stored = follow_map(stop);
   stop_retired();
   keep_turns(stored.has_value(), stop);
-  if (!stop.stop_requested()) set_gauge(node::Counter::map_unreachable, stored && !lacks_turns_ ? 0 : 1);
+  if (!stop.stop_requested())
+    set_gauge(node::Counter::map_unreachable, stored && !turn_trouble_.lasts() ? 0 : 1);
   return stored;
 }
 
@@ -46,9 +54,9 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
     } else if (has_map) {
       enter_folder(stop);
     }
-    if (std::exchange(lacks_turns_, false)) process_.log(false, "the store of turns is back");
+    if (turn_trouble_.end()) process_.log(false, "the store of turns is back");
   } catch (const std::exception& error) {
-    if (stop.stop_requested() || std::exchange(lacks_turns_, true)) return;
+    if (stop.stop_requested() || !turn_trouble_.is_news(error.what())) return;
     process_.log(true, fmt::format("{}: {}",
                                    process_.turns != nullptr
                                        ? "cannot take a turn, which an upper node needs to start"
@@ -59,7 +67,7 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
 
 // Only while it hears its peers: a start that does not have the address replaces nothing.
 void Follower::enter_folder(const std::stop_token& stop) {
-  if (process_.nodes.empty() || has_entered_folder_) return;
+  if (process_.nodes.empty() || (has_entered_folder_ && !keeper_.has_forgotten(*obeyed_))) return;
   const auto& [id, counters, folder] = process_.nodes.front();
   if (id.kind() != NodeKind::kServer || folder == 0) return;
   const std::int64_t heard = counters->get(node::Counter::datagrams_in);
@@ -68,9 +76,8 @@ void Follower::enter_folder(const std::stop_token& stop) {
 }
 
 std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop) {
-  const auto give_up = [this](Trouble trouble, const std::string& why) {
-    if (std::exchange(trouble_, trouble) != trouble)
-      process_.log(true, "carrying on with the last pool map: " + why);
+  const auto give_up = [this](const std::string& why) {
+    if (map_trouble_.is_news(why)) process_.log(true, "carrying on with the last pool map: " + why);
     return std::nullopt;
   };
   try {
@@ -80,7 +87,6 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
     pool_map.leave_out(process_.spares);
     if (obeyed_ && pool_map.version() <= obeyed_->version() && pool_map.members() != obeyed_->members()) {
       return give_up(
-          Trouble::kGoneBack,
           fmt::format("{0} has gone back from version {1} to {2}. Put the newer map back, or repeat "
                       "the commands that this one lacks and run `ranpool pool advance DIR {1}`",
                       store_->name(), obeyed_->version(), pool_map.version()));
@@ -89,11 +95,10 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
     process_.known_map->learn(pool_map.members());
     obey(pool_map);
     report_drained(stored, pool_map, stop);
-    if (std::exchange(trouble_, Trouble::kNone) != Trouble::kNone)
-      process_.log(false, "the pool map is back: " + store_->name());
+    if (map_trouble_.end()) process_.log(false, "the pool map is back: " + store_->name());
     return stored;
   } catch (const std::exception& error) {
-    return stop.stop_requested() ? std::nullopt : give_up(Trouble::kUnreadable, error.what());
+    return stop.stop_requested() ? std::nullopt : give_up(error.what());
   }
 }
 
@@ -124,7 +129,9 @@ void Follower::stop_retired() {
 
 void Follower::obey(const PoolMap& pool_map) {
   if (obeyed_ == pool_map) return;
-  for (const auto& [node, folder] : pool_map.retired()) process_.known_map->retire(node, folder);
+  for (const auto& [node, folders] : pool_map.retired()) {
+    for (const node::FolderId folder : folders) process_.known_map->retire(node, folder);
+  }
   stop_retired();
   std::string news;
   int changes = 0;

@@ -44,9 +44,22 @@ class Follower {
   std::optional<MapStore::Stored> look(const std::stop_token& stop);
   /// One of its nodes has been ordered out and has not finished, so a look may have something to write.
   bool is_draining() const { return draining_; }
+  /// From any thread, of a look that does not end.
+  void note_stuck() const { set_gauge(node::Counter::map_unreachable, 1); }
 
  private:
-  enum class Trouble : std::uint8_t { kNone, kUnreadable, kGoneBack };
+  /// One spell of it, in which each cause is logged once. The first may pass, and another keep the store
+  /// away.
+  class Trouble {
+   public:
+    bool is_news(std::string cause);
+    bool lasts() const { return !causes_.empty(); }
+    /// Whether there was any.
+    bool end() { return !std::exchange(causes_, {}).empty(); }
+
+   private:
+    std::set<std::string> causes_;
+  };
 
   std::optional<MapStore::Stored> follow_map(const std::stop_token& stop);
   void follow_configuration(const MapStore::Stored& map, const std::stop_token& stop);
@@ -68,8 +81,8 @@ class Follower {
   bool has_entered_folder_ = false;
   std::int64_t heard_ = 0;  ///< datagrams, at the last look
   bool draining_ = false;
-  Trouble trouble_ = Trouble::kNone;
-  bool lacks_turns_ = false;
+  Trouble map_trouble_;
+  Trouble turn_trouble_;
 };
 
 }  // namespace ranpool::membership

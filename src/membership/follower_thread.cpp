@@ -11,6 +11,7 @@ constexpr Millis kWhileDraining{50};
 constexpr Millis kFirstRetry{250};
 // Also how long an etcd member that has silently gone can hide a change.
 constexpr Millis kLongestGap{900};
+constexpr int kLongestLookSeconds = 5;
 
 }  // namespace
 
@@ -42,13 +43,23 @@ void FollowerThread::wake() {
   round_.request_stop();
 }
 
+void FollowerThread::watch() {
+  if (++seconds_in_look_ > kLongestLookSeconds) follower_.note_stuck();
+}
+
+std::optional<MapStore::Stored> FollowerThread::look(const std::stop_token& stop) {
+  std::optional<MapStore::Stored> known = follower_.look(stop);
+  seconds_in_look_ = 0;
+  return known;
+}
+
 void FollowerThread::follow(std::promise<void>& looked, const std::stop_token& stop) {
   std::stop_source round = begin_round();
-  std::optional<MapStore::Stored> known = follower_.look(stop);
+  std::optional<MapStore::Stored> known = look(stop);
   looked.set_value();
   if (!cpus_.empty()) live::run_on(cpus_);
   if (cpus_.empty() && turns_ == nullptr) live::yield_to_others(kNiceness);
-  for (Millis retry = kFirstRetry;; round = begin_round(), known = follower_.look(stop)) {
+  for (Millis retry = kFirstRetry;; round = begin_round(), known = look(stop)) {
     const std::stop_callback end_round(stop, [round]() mutable { round.request_stop(); });
     pause_for(known ? kLeastGap : retry, round.get_token());
     retry = known ? kFirstRetry : std::min(2 * retry, kLongestGap);

@@ -23,11 +23,16 @@ class FollowerThread {
   FollowerThread& operator=(const FollowerThread&) = delete;
   ~FollowerThread();
 
+  /// Call it once a second. A look at a hung mount never ends, and so cannot say that the map is out of
+  /// reach.
+  void watch();
+
  private:
   void follow(std::promise<void>& looked, const std::stop_token& stop);
   /// For the next wait, which a wish from now on cuts short.
   std::stop_source begin_round();
   void wake();
+  std::optional<MapStore::Stored> look(const std::stop_token& stop);
 
   Stores stores_;
   node::Turns* turns_;
@@ -35,6 +40,7 @@ class FollowerThread {
   std::vector<int> cpus_;
   std::mutex lock_;
   std::stop_source round_;
+  std::atomic<int> seconds_in_look_ = 0;
   std::jthread thread_;
 };
 

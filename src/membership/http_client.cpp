@@ -27,12 +27,13 @@ void set_if_given(CURL* easy, CURLoption option, const std::string& value) {
 HttpClient::HttpClient(const EtcdConfig& config) : config_(&config) {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   if (started != CURLE_OK) throw std::runtime_error(curl_easy_strerror(started));
-  connections_ = {curl_multi_init(), curl_multi_cleanup};
 }
 
 HttpClient::Reply HttpClient::post(const Request& request, const std::stop_token& stop) {
-  if (stop.stop_requested()) throw std::runtime_error("stopped");
-  CURLM* multi = connections_.get();
+  if (stop.stop_requested()) throw NoReply("stopped", false, false);
+  if (!connections_) connections_ = {curl_multi_init(), curl_multi_cleanup};
+  const std::shared_ptr<void> in_use = connections_;
+  CURLM* multi = in_use.get();
   Reply reply;
   std::array<char, CURL_ERROR_SIZE> error{};
   const std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(
@@ -66,7 +67,7 @@ HttpClient::Reply HttpClient::post(const Request& request, const std::stop_token
 
   const std::stop_callback wake(stop, [multi] { curl_multi_wakeup(multi); });
   for (int running = 0; curl_multi_perform(multi, &running) == CURLM_OK && running > 0;) {
-    if (stop.stop_requested()) throw std::runtime_error("stopped");
+    if (stop.stop_requested()) throw NoReply("stopped", false, false);
     if (request.enough && request.enough(reply.body)) return reply;
     curl_multi_poll(multi, nullptr, 0, static_cast<int>(request.limit.count()), nullptr);
   }
@@ -74,7 +75,13 @@ HttpClient::Reply HttpClient::post(const Request& request, const std::stop_token
   const CURLMsg* end = curl_multi_info_read(multi, &queued);
   const CURLcode result = end == nullptr ? CURLE_FAILED_INIT : end->data.result;
   if (result != CURLE_OK && !(request.enough && result == CURLE_OPERATION_TIMEDOUT)) {
-    throw std::runtime_error(error[0] != 0 ? error.data() : curl_easy_strerror(result));
+    // Whatever libcurl keeps may be the cause: a connection, which over HTTP/2 outlives a time-out, a name's
+    // address, or what it has read of `ca_file`.
+    connections_.reset();
+    long sent = 0;  // NOLINT(google-runtime-int): libcurl's type
+    curl_easy_getinfo(easy, CURLINFO_REQUEST_SIZE, &sent);
+    throw NoReply(error[0] != 0 ? error.data() : curl_easy_strerror(result), sent > 0,
+                  result == CURLE_OPERATION_TIMEDOUT);
   }
   long status = 0;  // NOLINT(google-runtime-int): libcurl's type
   curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &status);

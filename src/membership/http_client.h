@@ -21,16 +21,22 @@ class HttpClient {
     int status = 0;
     std::string body;
   };
+  struct NoReply : std::runtime_error {
+    NoReply(const std::string& cause, bool sent, bool late)
+        : std::runtime_error(cause), was_sent(sent), timed_out(late) {}
+    bool was_sent;
+    bool timed_out;
+  };
 
   /// `config` outlives it.
   explicit HttpClient(const EtcdConfig& config);
 
-  /// Throws std::runtime_error if there is no reply.
+  /// Throws NoReply.
   Reply post(const Request& request, const std::stop_token& stop);
 
  private:
   const EtcdConfig* config_;
-  std::shared_ptr<void> connections_;
+  std::shared_ptr<void> connections_;  ///< none after a failure
 };
 
 }  // namespace ranpool::membership

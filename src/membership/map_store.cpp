@@ -17,6 +17,19 @@ bool has_etcd(const std::filesystem::path& folder) {
   return is_symlink(folder / kEtcdFile) || exists(folder / kEtcdFile);
 }
 
+// A process logs in once, and finds out once that a member has gone, however many keys it opens.
+std::unique_ptr<MapStore> open_etcd(const std::filesystem::path& folder, const std::string& below_key) {
+  using Account = std::tuple<std::vector<std::string>, std::string, std::string>;
+  static std::mutex lock;
+  static std::map<Account, std::shared_ptr<EtcdSession>> sessions;
+  EtcdConfig config = read_etcd_config(folder / kEtcdFile);
+  config.key += below_key;
+  const std::scoped_lock locked(lock);
+  const auto session =
+      sessions.try_emplace({config.endpoints, config.user, config.password}, std::make_shared<EtcdSession>());
+  return std::make_unique<EtcdStore>(std::move(config), session.first->second);
+}
+
 template <typename Parse>
 auto naming(const MapStore& store, Parse&& parse) {
   try {
@@ -40,7 +53,7 @@ void swap_in(MapStore& store,
 }  // namespace
 
 std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder) {
-  if (has_etcd(folder)) return std::make_unique<EtcdStore>(read_etcd_config(folder / kEtcdFile));
+  if (has_etcd(folder)) return open_etcd(folder, "");
   return std::make_unique<FileStore>(folder / kMapFile);
 }
 
@@ -48,17 +61,18 @@ std::unique_ptr<MapStore> open_turn_store(const std::filesystem::path& folder,
                                           const protocol::Settings& settings) {
   // An upper node must be able to restart on a full disk.
   if (!has_etcd(folder)) return std::make_unique<FileStore>(folder / kTurnsFile, true);
-  EtcdConfig config = read_etcd_config(folder / kEtcdFile);
   // A key outlives its pool, and nobody need have written the map.
-  config.key += "/turns/" + std::to_string(settings.epoch);
-  return std::make_unique<EtcdStore>(std::move(config));
+  return open_etcd(folder, "/turns/" + std::to_string(settings.epoch));
 }
 
 std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& folder) {
   if (!has_etcd(folder)) return std::make_unique<FileStore>(folder / kConfigurationFile);
-  EtcdConfig config = read_etcd_config(folder / kEtcdFile);
-  config.key += "/config";
-  return std::make_unique<EtcdStore>(std::move(config));
+  return open_etcd(folder, "/config");
+}
+
+Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId node) {
+  return {open_store(folder), open_turn_store(folder, settings),
+          node ? std::make_shared<FileStore>(folder / (node.name() + kKnownFoldersExtension)) : nullptr};
 }
 
 std::uint32_t configuration_named(const MapStore::Stored& map, std::int64_t epoch) try {

@@ -14,6 +14,7 @@ namespace ranpool::membership {
 inline constexpr const char* kMapFile = "pool-map.json";
 inline constexpr const char* kTurnsFile = "pool-turns.json";
 inline constexpr const char* kConfigurationFile = "pool-config.json";
+inline constexpr const char* kKnownFoldersExtension = ".folders";
 inline constexpr const char* kEtcdFile = "etcd.yaml";
 /// Several times what the largest pool needs.
 inline constexpr std::size_t kMaxMapBytes = std::size_t{4} << 20;
@@ -51,10 +52,10 @@ std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& 
 struct Stores {
   std::shared_ptr<MapStore> map;
   std::shared_ptr<MapStore> turns;
+  std::shared_ptr<MapStore> folders = {};  ///< a node's own, for its KnownFolders
 };
-inline Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings) {
-  return {open_store(folder), open_turn_store(folder, settings)};
-}
+/// `folders` is DIR/NODE.folders, if a `node` is given.
+Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId node = {});
 
 /// These throw InputError, with the store's name, for a damaged text.
 TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,

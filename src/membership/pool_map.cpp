@@ -78,7 +78,7 @@ PoolMap::PoolMap(const protocol::Settings& settings, const std::string& json) : 
   }
   const Json retired = document.value("retired", Json::object());
   for (const auto& [name, folders] : retired.items()) {
-    for (const Json& folder : folders) retire(node_named(name), id_of(folder));
+    for (const Json& folder : folders) retired_[node_named(name)].push_back(id_of(folder));
   }
 }
 
@@ -97,8 +97,30 @@ std::string PoolMap::json() const {
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
   for (const auto& [site, upper] : homes_)
     document["homes"][NodeId::site(site).name()] = NodeId::upper(upper).name();
-  for (const auto& [node, folder] : retired_) document["retired"][node.name()].push_back(text_of_id(folder));
+  for (const auto& [node, folders] : retired_) {
+    for (const node::FolderId folder : folders)
+      document["retired"][node.name()].push_back(text_of_id(folder));
+  }
   return document.dump(2) + '\n';
+}
+
+void PoolMap::retire(NodeId node, node::FolderId folder) {
+  if (is_retired(node, folder)) return;
+  std::vector<node::FolderId>& folders = retired_[node];
+  if (folders.size() >= kMostRetired) folders.erase(folders.begin());
+  folders.push_back(folder);
+}
+
+void PoolMap::retire_earlier(NodeId node, std::span<const node::FolderId> folders) {
+  for (auto folder = folders.rbegin(); folder != folders.rend(); ++folder) {
+    std::vector<node::FolderId>& listed = retired_[node];
+    if (listed.size() < kMostRetired && !is_retired(node, *folder)) listed.insert(listed.begin(), *folder);
+  }
+}
+
+bool PoolMap::is_retired(NodeId node, node::FolderId folder) const {
+  const auto found = retired_.find(node);
+  return found != retired_.end() && std::ranges::count(found->second, folder) > 0;
 }
 
 void PoolMap::next_version() {

@@ -27,6 +27,10 @@ constexpr std::string_view name_of(State state) { return kStateNames.at(static_c
 /// One version of the map. Version 0 has everything in service.
 class PoolMap {
  public:
+  using Retired = std::map<NodeId, std::vector<node::FolderId>>;  ///< each node's oldest first
+  /// For each node, so that none can make the map grow without end.
+  static constexpr std::size_t kMostRetired = 16;
+
   /// `settings` outlives it.
   explicit PoolMap(const protocol::Settings& settings) : settings_(&settings) {}
   /// Throws InputError, also for the map of another pool, or of a larger one.
@@ -60,9 +64,11 @@ class PoolMap {
   void join(NodeId spare, live::Address address, const live::AddressBook& book,
             std::span<const NodeId> added = {});
   /// Another folder has taken that one's place, for good. It does not move the version.
-  void retire(NodeId node, node::FolderId folder) { retired_.emplace(node, folder); }
-  bool is_retired(NodeId node, node::FolderId folder) const { return retired_.contains({node, folder}); }
-  const std::set<std::pair<NodeId, node::FolderId>>& retired() const { return retired_; }
+  void retire(NodeId node, node::FolderId folder);
+  /// The same for those that were replaced before all that it lists.
+  void retire_earlier(NodeId node, std::span<const node::FolderId> folders);
+  bool is_retired(NodeId node, node::FolderId folder) const;
+  const Retired& retired() const { return retired_; }
   bool operator==(const PoolMap&) const = default;
 
   /// Reads `server-N`, `site-N` or `upper-N` of this pool. Throws InputError.
@@ -81,7 +87,7 @@ class PoolMap {
   std::map<NodeId, node::MapVersion> called_;  ///< of servers that were ever put back into service
   std::map<int, int> homes_;                   ///< of the sites that have been moved
   std::map<NodeId, live::Address> addresses_;
-  std::set<std::pair<NodeId, node::FolderId>> retired_;
+  Retired retired_;
   bool has_dates_ = true;  ///< they were stored, and not assumed
 };
 

@@ -19,17 +19,32 @@ void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, co
     }
     Folders folders;
     for (const auto& [site, folder] : wishes.folders) folders[NodeId::site(site)] = folder;
-    const bool has_entered = !map || replace_folders(std::move(folders), *map, book, stop);
+    const std::optional<PoolMap> after = map ? replace_folders(folders, *map, book, stop) : std::nullopt;
     if (!write(std::move(book), stop)) continue;
     turns.set_stored(book_.turns, asked);
-    if (has_entered) return;
+    if (after) note_entered(folders, *after);
+    if (after || !map) return;
   }
 }
 
 bool TurnKeeper::enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop) {
   read(stop);
   TurnBook book = book_;
-  return replace_folders(folders, map, book, stop) && write(std::move(book), stop);
+  const std::optional<PoolMap> after = replace_folders(folders, map, book, stop);
+  if (!after || !write(std::move(book), stop)) return false;
+  note_entered(folders, *after);
+  return true;
+}
+
+bool TurnKeeper::has_forgotten(const PoolMap& map) const {
+  PoolMap whole = map;
+  known_.restore(whole);
+  return whole != map;
+}
+
+void TurnKeeper::note_entered(const Folders& folders, const PoolMap& map) {
+  entered_ = folders;
+  known_.learn(map, book_);
 }
 
 void TurnKeeper::read(const std::stop_token& stop) {
@@ -47,23 +62,34 @@ bool TurnKeeper::write(TurnBook book, const std::stop_token& stop) {
   return true;
 }
 
-bool TurnKeeper::replace_folders(Folders folders, const PoolMap& map, TurnBook& book,
-                                 const std::stop_token& stop) const {
-  std::erase_if(folders, [&](const auto& entry) {
-    const auto& [node, folder] = entry;
-    return folder == 0 || map.is_retired(node, folder) ||
-           book.folders.try_emplace(node, folder).first->second == folder;
-  });
-  if (folders.empty()) return true;
+void TurnKeeper::place(const Folders& folders, PoolMap& map, TurnBook& book) const {
+  known_.restore(map, book);
+  for (const auto& [node, folder] : folders) {
+    const auto last = entered_.find(node);
+    if (folder == 0 || map.is_retired(node, folder) || (last != entered_.end() && last->second == folder))
+      continue;
+    node::FolderId& entered = book.folders.try_emplace(node, folder).first->second;
+    if (entered != folder) map.retire(node, std::exchange(entered, folder));
+  }
+}
+
+std::optional<PoolMap> TurnKeeper::replace_folders(const Folders& folders, const PoolMap& map, TurnBook& book,
+                                                   const std::stop_token& stop) const {
+  const Folders as_read = book.folders;
+  PoolMap after = map;
+  place(folders, after, book);
+  if (after == map) return after;
+  book.folders = as_read;
   // Read after the book, so it has retired whatever the book's folders replaced.
   const MapStore::Stored stored = stores_.map->read(stop);
-  const PoolMap before = pool_map_of(*stores_.map, stored, *settings_);
-  std::erase_if(folders, [&](const auto& entry) { return before.is_retired(entry.first, entry.second); });
-  PoolMap after = before;
-  for (const auto& [node, folder] : folders) after.retire(node, book.folders.at(node));
-  if (after != before && !stores_.map->replace(stored, after.json(), stop)) return false;
-  for (const auto& [node, folder] : folders) book.folders[node] = folder;
-  return true;
+  const PoolMap before = after = pool_map_of(*stores_.map, stored, *settings_);
+  // A write would name a configuration that the restored store does not have, until it is applied again.
+  if (has_forgotten(before) && configuration_named(stored, settings_->epoch) < settings_->version)
+    return std::nullopt;
+  place(folders, after, book);
+  if (after == before || stores_.map->replace(stored, after.json(), stop)) return after;
+  book.folders = as_read;
+  return std::nullopt;
 }
 
 }  // namespace ranpool::membership

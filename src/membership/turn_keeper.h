@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "membership/map_store.h"
+#include "membership/known_folders.h"
 
 namespace ranpool::membership {
 
@@ -10,11 +10,11 @@ namespace ranpool::membership {
 /// places. Calls block, and throw std::runtime_error.
 class TurnKeeper {
  public:
-  using Folders = std::map<NodeId, node::FolderId>;
+  using Folders = KnownFolders::ByNode;
 
   /// `settings` outlives it.
   TurnKeeper(const protocol::Settings& settings, Stores stores)
-      : settings_(&settings), stores_(std::move(stores)) {}
+      : settings_(&settings), stores_(std::move(stores)), known_(settings, stores_.folders) {}
 
   void set_settings(const protocol::Settings& settings) { settings_ = &settings; }
   /// Reads the turns, and grants all of the node's wishes with one write. `map` is as last read, if it has
@@ -22,16 +22,23 @@ class TurnKeeper {
   void serve(node::Turns& turns, const std::optional<PoolMap>& map, const std::stop_token& stop);
   /// Gives these folders their places. False if another writer came first.
   bool enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop);
+  /// Whether it lacks retired folders, which `enter` gives it again.
+  bool has_forgotten(const PoolMap& map) const;
 
  private:
   void read(const std::stop_token& stop);
   bool write(TurnBook book, const std::stop_token& stop);
-  /// Retires in the map those that they replace, and then notes them in `book`.
-  bool replace_folders(Folders folders, const PoolMap& map, TurnBook& book,
-                       const std::stop_token& stop) const;
+  /// Retires in `map` those that they replace, and notes them in `book`.
+  void place(const Folders& folders, PoolMap& map, TurnBook& book) const;
+  /// The same, and stores the map. Returns it, unless another writer came first. `book` is then as it was.
+  std::optional<PoolMap> replace_folders(const Folders& folders, const PoolMap& map, TurnBook& book,
+                                         const std::stop_token& stop) const;
+  void note_entered(const Folders& folders, const PoolMap& map);
 
   const protocol::Settings* settings_;
   Stores stores_;
+  KnownFolders known_;
+  Folders entered_;  ///< A folder takes a place only once. If it has lost it since, it is the older one.
   MapStore::Stored stored_;
   TurnBook book_;  ///< of `stored_`
 };

@@ -116,6 +116,12 @@ class EtcdServer {
     start();
     require_passwords();
   }
+  /// From a new authority, in the same files.
+  void restart_with_new_certificate() {
+    kill();
+    make_certificate("server");
+    start();
+  }
   void signal(int number) const { process_->signal(number); }
 
   /// Forgets all revisions before this one. Not for a secure server.

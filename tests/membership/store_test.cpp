@@ -1,3 +1,5 @@
+#include <poll.h>
+
 #include <fstream>
 #include <future>
 
@@ -11,6 +13,10 @@ using test::eventually;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+bool can_read(MapStore& store) try { return store.read({}).seen > 0; } catch (const std::runtime_error&) {
+  return false;
+}
+
 TEST(FileStore, OpensAMapThatNamesItsInode) {
   const TempDir folder;
   std::ofstream(folder.path() / kMapFile) << R"({
@@ -19,6 +25,17 @@ TEST(FileStore, OpensAMapThatNamesItsInode) {
   const auto store = open_store(folder.path());
   EXPECT_EQ(pool_map_of(*store, store->read({}), settings).members(),
             (node::Members{7, {{kServer, {true, 7}}}}));
+}
+
+TEST(FileStore, AWriterThatWasPausedBeforeItsRenameUndoesNothing) {
+  const TempDir folder;
+  const auto draft = folder.path() / (std::string(kMapFile) + ".draft-0123456789abcdef");
+  std::ofstream(draft) << "the paused writer's";
+  const auto store = open_store(folder.path());
+  ASSERT_TRUE(store->replace({}, "later", {}));
+  std::error_code failure;
+  std::filesystem::rename(draft, folder.path() / kMapFile, failure);
+  EXPECT_EQ(store->read({}).text, "later");
 }
 
 TEST_P(StoreTest, AWriteOverAnOlderVersionIsRefused) {
@@ -198,6 +215,76 @@ TEST(SecureEtcd, OnlyATokenThatHasExpiredCostsANewLogin) {
   store.read({});
   etcd.set_password_again();
   EXPECT_GT(store.read({}).seen, 0);
+}
+
+TEST(SecureEtcd, AStallCostsNoLogin) {
+  const EtcdServer etcd(true);
+  EtcdStore store(etcd.config());
+  store.read({});
+  const int before = etcd.logins();
+  etcd.signal(SIGSTOP);
+  // The signal takes a moment.
+  EXPECT_THROW(while (true) store.read({}), std::runtime_error);
+  etcd.signal(SIGCONT);
+  EXPECT_GT(store.read({}).seen, 0);
+  EXPECT_EQ(etcd.logins(), before);
+}
+
+TEST(SecureEtcd, AProcessLogsInOnceForAllOfItsKeys) {
+  const EtcdServer etcd(true);
+  const TempDir folder;
+  etcd.write_config(folder);
+  const int before = etcd.logins();
+  open_store(folder.path())->read({});
+  open_turn_store(folder.path(), {})->read({});
+  open_configuration_store(folder.path())->read({});
+  EXPECT_EQ(etcd.logins(), before + 1);
+}
+
+TEST(SecureEtcd, ANewAuthorityIsRead) {
+  EtcdServer etcd(true);
+  EtcdStore store(etcd.config());
+  store.read({});
+  etcd.restart_with_new_certificate();
+  EXPECT_TRUE(eventually([&] { return can_read(store); }));
+}
+
+TEST(Etcd, ALoginThatIsLateIsWaitedForAndNotSentAgainAndAgain) {
+  const Port port;
+  ASSERT_EQ(listen(port.descriptor(), 4), 0);
+  auto swamped = std::async(std::launch::async, [&] {
+    // It answers the login and the read, unless the client gives up within 4 s.
+    for (int answered = 0; answered < 2;) {
+      const live::Descriptor client(accept(port.descriptor(), nullptr, nullptr));
+      if (client.number() < 0) return;
+      for (char c = 0; c != '}' && read(client.number(), &c, 1) == 1;) continue;
+      pollfd given_up{client.number(), POLLRDHUP, 0};
+      if (answered == 0 && poll(&given_up, 1, 4000) != 0) continue;
+      const std::string reply =
+          "HTTP/1.0 200 OK\r\n\r\n"
+          R"({"header": {"revision": "7"}, "token": "t"})";
+      send(client.number(), reply.data(), reply.size(), MSG_NOSIGNAL);
+      ++answered;
+    }
+  });
+  EtcdStore store({.endpoints = {port.url()}, .user = "pool", .password = "word"});
+  const bool at_first = can_read(store);
+  EXPECT_TRUE(at_first || can_read(store));
+  shutdown(port.descriptor(), SHUT_RDWR);
+}
+
+TEST(Etcd, AMemberThatHasGoneIsFoundOutOnceForAllKeys) {
+  const EtcdServer etcd;
+  const Port silent;
+  ASSERT_EQ(listen(silent.descriptor(), 4), 0);
+  const TempDir folder;
+  folder.write(kEtcdFile, fmt::format("endpoints: [{}, {}]\n", silent.url(), etcd.config().endpoints[0]));
+  const Stores stores = open_stores(folder.path(), {});
+  stores.map->read({});
+  const live::Descriptor first(accept(silent.descriptor(), nullptr, nullptr));
+  stores.turns->read({});
+  pollfd second{silent.descriptor(), POLLIN, 0};
+  EXPECT_EQ(poll(&second, 1, 0), 0);
 }
 
 TEST(SecureEtcd, ATokenFromBeforeARestoreIsGivenUp) {

@@ -13,8 +13,9 @@ constexpr NodeId kSite = NodeId::site(0);
 
 /// A process whose follower looks when the test says.
 struct Player {
-  Player(const protocol::Settings& settings, const TempDir& folder, NodeId id, node::FolderId folder_id = 0)
-      : follower(settings, open_stores(folder.path(), settings),
+  Player(const protocol::Settings& settings, const TempDir& folder, NodeId id, node::FolderId folder_id = 0,
+         bool saves = false)
+      : follower(settings, open_stores(folder.path(), settings, saves ? id : NodeId()),
                  {.nodes = {{id, &counters, folder_id}},
                   .known_map = &known_map,
                   .duty = [this](NodeId /*node*/) -> node::Duty& { return duty; },
@@ -24,6 +25,10 @@ struct Player {
   void look() { follower.look({}); }
   void hear_and_look() {
     counters.add(Counter::datagrams_in);
+    look();
+  }
+  void hear_site(node::FolderId from) {
+    turns.note_folder(0, from);
     look();
   }
   bool is_retired() {
@@ -39,7 +44,18 @@ struct Player {
   Follower follower;
 };
 
-class TurnsTest : public StoreTest {};
+class TurnsTest : public StoreTest {
+ protected:
+  /// Returns what puts the store back as it is now.
+  std::function<void()> snapshot() const {
+    const Stores stores = open_stores(folder.path(), settings);
+    return [stores, map = stores.map->read({}).text.value_or(PoolMap(settings).json()),
+            turns = stores.turns->read({}).text.value_or(TurnBook().json(settings))] {
+      ASSERT_TRUE(stores.map->replace(stores.map->read({}), map, {}));
+      ASSERT_TRUE(stores.turns->replace(stores.turns->read({}), turns, {}));
+    };
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Stores, TurnsTest, testing::Values("file", "etcd", "secure_etcd"));
 
 TEST_P(TurnsTest, OfTwoSwapsFromOneTurnOnlyTheFirstSucceedsAndTheMapIsLeftAlone) {
@@ -134,6 +150,80 @@ TEST_P(TurnsTest, AnUpperNodeRetiresItsSitesFoldersAndNeverTakesOneBack) {
   }
   EXPECT_TRUE(Player(settings, folder, kSite, 11).is_retired());
   EXPECT_FALSE(Player(settings, folder, kSite, 12).is_retired());
+}
+
+TEST_P(TurnsTest, ARestoredStoreIsToldAgainWhichFolderHasAPlace) {
+  Player upper(settings, folder, kUpper);
+  const auto restore = snapshot();
+  Player(settings, folder, kServer, 11).hear_and_look();
+  upper.look();
+  restore();
+  Player fresh(settings, folder, kServer, 12);
+  fresh.hear_and_look();
+  upper.look();
+  Player old(settings, folder, kServer, 11);
+  old.hear_and_look();
+  EXPECT_TRUE(old.is_retired());
+  EXPECT_FALSE(fresh.is_retired());
+}
+
+TEST_P(TurnsTest, ARestoredStoreIsToldAgainWhichAreRetiredEvenAfterARestart) {
+  for (const node::FolderId old : {11, 21}) {
+    std::optional<Player> upper(std::in_place, settings, folder, kUpper, 0, true);
+    const auto empty = snapshot();
+    upper->hear_site(old);
+    const auto restore = old == 11 ? empty : snapshot();
+    upper->hear_site(old + 1);
+    restore();
+    upper.emplace(settings, folder, kUpper, 0, true).hear_site(old);
+    EXPECT_TRUE(Player(settings, folder, kSite, old).is_retired());
+    EXPECT_FALSE(Player(settings, folder, kSite, old + 1).is_retired());
+  }
+}
+
+TEST_P(TurnsTest, AServerTellsARestoredStoreWhomItReplaced) {
+  const auto restore = snapshot();
+  Player(settings, folder, kServer, 11).hear_and_look();
+  Player fresh(settings, folder, kServer, 12);
+  fresh.hear_and_look();
+  restore();
+  fresh.hear_and_look();
+  EXPECT_TRUE(stored().is_retired(kServer, 11));
+}
+
+TEST_P(TurnsTest, AnUpperNodeThatOnceHadASiteDoesNotEnterItsOldFolderAgain) {
+  Player former(settings, folder, kUpper);
+  Player present(settings, folder, kUpper);
+  const auto restore = snapshot();
+  former.hear_site(11);
+  present.hear_site(12);
+  restore();
+  for (Player* upper : {&present, &former, &present}) upper->look();
+  EXPECT_TRUE(stored().is_retired(kSite, 11));
+  EXPECT_FALSE(stored().is_retired(kSite, 12));
+}
+
+TEST_P(TurnsTest, OneSiteCannotMakeTheMapGrowWithoutEnd) {
+  Player upper(settings, folder, kUpper);
+  Player behind(settings, folder, kUpper);
+  for (node::FolderId id = 1; id <= 40; ++id) (id <= 3 ? behind : upper).hear_site(id);
+  behind.look();
+  EXPECT_EQ(stored().retired().at(kSite).size(), PoolMap::kMostRetired);
+  EXPECT_TRUE(stored().is_retired(kSite, 39));
+  EXPECT_FALSE(stored().is_retired(kSite, 40));
+}
+
+TEST_P(TurnsTest, EachCauseOfOneSpellOfTroubleIsLogged) {
+  const auto store = open_store(folder.path());
+  Player site(settings, folder, kSite);
+  for (const char* text : {"[", R"({"format": 99})"}) {
+    ASSERT_TRUE(store->replace(store->read({}), text, {}));
+    site.look();
+  }
+  EXPECT_THAT(site.log, testing::AllOf(HasSubstr("parse error"), HasSubstr("format 99")));
+  site.log.clear();
+  site.look();
+  EXPECT_EQ(site.log, "");
 }
 
 }  // namespace

@@ -1,0 +1,39 @@
+"""Nodes follow the map again soon after etcd is back, whatever became of their connections."""
+
+from harness import FaultTest, Pool, run
+from harness.host import Host
+from harness.system import ROOT, spawn
+
+
+class EtcdMoves(FaultTest):
+    def test_etcd_over_https_comes_back_on_another_host(self) -> None:
+        pool = self.use(Pool())
+        old, new = (pool.network.add_host(name) for name in ("etcd-old", "etcd-new"))
+        pool.network.announce()
+        key, certificate = ROOT / "etcd.key", ROOT / "etcd.crt"
+        run(
+            *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"),
+            *("-subj", "/O=etcd", "-keyout", key, "-out", certificate, "-addext"),
+            f"subjectAltName=DNS:etcd-1,IP:{old.address},IP:{new.address}",
+        )
+        for folder in pool.folders():
+            (folder / "etcd.yaml").write_text(f"endpoints: [https://etcd-1:2379]\nca_file: {certificate}\n")
+
+        def serve_until_all_follow(host: Host) -> None:
+            url = f"https://{host.address}:2379"
+            words = ["--listen-client-urls", url, "--advertise-client-urls", url]
+            words += [f"--key-file={key}", f"--cert-file={certificate}", f"--data-dir={ROOT / 'etcd'}"]
+            etcd = spawn([*host.prefix()[:2], "etcd", *words], ROOT / "etcd.out", {"GOMAXPROCS": "2"})
+            pool.network.resolve({"etcd-1": host})
+            try:
+                pool.expect("all follow", lambda: not any(n.metric("map_unreachable") for n in pool.nodes))
+            finally:
+                # No connection is closed.
+                pool.network.plug([host], False)
+                etcd.kill()
+                etcd.communicate()
+
+        pool.start()
+        serve_until_all_follow(old)
+        pool.until("all lack the map", lambda: all(node.metric("map_unreachable") for node in pool.nodes))
+        serve_until_all_follow(new)

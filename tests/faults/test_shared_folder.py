@@ -1,0 +1,46 @@
+"""Hosts may share the folder in place of etcd, each through a mount of its own."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import FaultTest, Node, Pool
+from harness.mounts import Mount
+
+
+class SharedFolder(FaultTest):
+    def mount(self, pool: Pool, node: Node) -> Mount:
+        mount = Mount(pool.folder, node.name)
+        self.addCleanup(mount.close)
+        node.folder = mount.point
+        return mount
+
+    def test_of_two_hosts_commands_at_one_version_exactly_one_is_made(self) -> None:
+        pool = self.use(Pool(servers=4))
+        pair = pool.servers[2:]
+        for server in pair:
+            self.mount(pool, server)
+        with ThreadPoolExecutor(2) as threads:
+            for _ in range(100):
+                words = "--if-version", pool.map_version(), "--shared"
+                drains = {s: threads.submit(pool.command, "drain", s, *words, on=s, check=False) for s in pair}
+                won = [server.name for server, ran in drains.items() if ran.result().status == 0]
+                self.assertEqual(len(won), 1, [ran.result() for ran in drains.values()])
+                stored = json.loads((pool.folder / "pool-map.json").read_text() or "{}")
+                self.assertEqual(stored.get("nodes"), {won[0]: "draining"})
+                pool.command("add", *pair, "--shared")
+
+    def test_node_whose_mount_hangs_still_tells_of_its_faults(self) -> None:
+        pool = self.use(Pool())
+        site = pool.site
+        for node in pool.nodes:
+            node.folder = pool.folder
+        mount = self.mount(pool, site)
+        pool.start()
+        pool.until("it is well", lambda: site.get("/readyz")[0] == 200 and not site.metric("map_unreachable"))
+        mount.hang()
+        pool.expect("it says that it lacks the map", lambda: site.metric("map_unreachable"))
+        pool.unplug(site)
+        pool.expect("it is not ready", lambda: site.get("/readyz")[0] != 200 and site.metric("hears_nobody"))
+        mount.hang(False)
+        pool.plug(site)
+        pool.expect("it is well", lambda: site.get("/readyz")[0] == 200 and not site.metric("map_unreachable"))
