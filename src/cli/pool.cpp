@@ -5,8 +5,10 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/numbers.h"
 #include "cli/pool_apply.h"
 #include "cli/pool_folder.h"
+#include "cli/pool_words.h"
 #include "daemon/process_facts.h"
 #include "membership/map_store.h"
 #include "rig/check/run_facts.h"
@@ -78,19 +80,6 @@ void require_one_map(const Options& options, const live::AddressBook& book) {
                   hosts.size(), options.folder.string()));
 }
 
-/// As `0-3, 7`.
-std::string numbers_where(int count, const std::function<bool(int)>& holds) {
-  const auto is_in = [&](int index) { return index < count && holds(index); };
-  std::vector<std::string> runs;
-  for (int last = 0; last < count; ++last) {
-    if (!is_in(last)) continue;
-    const int first = last;
-    while (is_in(last + 1)) ++last;
-    runs.push_back(first == last ? std::to_string(first) : fmt::format("{}-{}", first, last));
-  }
-  return fmt::format("{}", fmt::join(runs, ", "));
-}
-
 void print_status(const membership::MapStore& store, const PoolMap& pool_map) {
   fmt::print("Version {}, in {}\n", pool_map.version(), store.name());
   for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite, NodeKind::kUpper}) {
@@ -109,17 +98,6 @@ void print_status(const membership::MapStore& store, const PoolMap& pool_map) {
   }
 }
 
-void print_turns(const membership::TurnBook& book, int sites) {
-  for (const auto& [name, flag] :
-       {std::pair{"adopted", &node::Turn::is_adopted}, {"accepted", &node::Turn::is_accepted}}) {
-    const std::string numbers = numbers_where(sites, [&book, flag = flag](int site) {
-      return book.turns.contains(site) && book.turns.at(site).*flag;
-    });
-    if (!numbers.empty())
-      fmt::print("{:<8} {:<9} {}, until their upper node takes its next turn\n", "sites", name, numbers);
-  }
-}
-
 void print_holders(const membership::TurnBook& book, const PoolMap& pool_map,
                    const protocol::Settings& settings) {
   for (int upper = 0; upper < settings.uppers && settings.uppers > 1; ++upper) {
@@ -135,43 +113,6 @@ void print_holders(const membership::TurnBook& book, const PoolMap& pool_map,
 membership::TurnBook read_turns(const Options& options, const protocol::Settings& settings) {
   const auto store = membership::open_turn_store(options.folder, settings);
   return turn_book_of(*store, store->read({}), settings);
-}
-
-/// All of them if none is named.
-std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings,
-                          const membership::TurnBook& book) {
-  std::set<int> sites;
-  for (int site = 0; names.empty() && site < settings.sites; ++site) sites.insert(site);
-  for (const std::string& name : names) {
-    const NodeId node = NodeId::parse(name).value_or(NodeId::the_switch());
-    const bool is_upper = node.kind() == NodeKind::kUpper;
-    if ((!is_upper && node.kind() != NodeKind::kSite) ||
-        node.index() >= (is_upper ? settings.uppers : settings.sites)) {
-      throw InputError(fmt::format("'{}' is not one of this pool's upper-0 to upper-{}, or site-0 to site-{}",
-                                   name, settings.uppers - 1, settings.sites - 1));
-    }
-    for (int site = 0; site < settings.sites; ++site) {
-      if ((is_upper ? book.upper_of(site, settings) : site) == node.index()) sites.insert(site);
-    }
-  }
-  return sites;
-}
-
-void flag_turns(const Options& options, bool node::Turn::*flag) {
-  const Pool pool(options.folder);
-  const auto store = membership::open_turn_store(options.folder, pool.settings);
-  const auto set_flags = [&](membership::TurnBook& book) {
-    const std::set<int> sites = sites_named(options.nodes, pool.settings, book);
-    bool has_any = false;
-    for (auto& [site, turn] : book.turns) {
-      if (sites.contains(site)) has_any = turn.*flag = true;
-    }
-    if (has_any) return;
-    throw InputError(
-        fmt::format("no upper node has taken a turn for those sites in {}. Give the folder that it runs from",
-                    store->name()));
-  };
-  print_turns(update_turns(*store, pool.settings, set_flags), pool.settings.sites);
 }
 
 PoolMap wait_until_drained(membership::MapStore& store, const protocol::Settings& settings,
@@ -335,7 +276,7 @@ void add_pool_commands(CLI::App& app) {
       fmt::print("The configuration is at version {}.\n", known.settings.version);
     const membership::TurnBook book = read_turns(*options, known.settings);
     print_holders(book, pool_map, known.settings);
-    print_turns(book, known.settings.sites);
+    print_words(book, known.settings.sites);
   });
 
   const auto add_shared_flag = [&](CLI::App* command) {
@@ -370,17 +311,15 @@ void add_pool_commands(CLI::App& app) {
   add_shared_flag(move);
   move->callback([options] { move_sites(*options); });
 
-  const auto add_flagging = [&](bool node::Turn::*flag, const char* name, const char* what,
-                                const char* example) {
+  const auto add_word = [&](auto give, const char* name, const char* what, const char* example) {
     CLI::App* command = add_verb(*pool, *options, name, what, example);
     command->add_option("NODE", options->nodes,
                         "site-N, or upper-N for all of its sites; by default every site");
-    command->callback([options, flag] { flag_turns(*options, flag); });
+    command->callback([options, give] { give(options->folder, options->nodes); });
   };
-  add_flagging(&node::Turn::is_adopted, "adopt", "Let an upper node go on from a ledger that is old or empty",
-               " upper-0");
-  add_flagging(&node::Turn::is_accepted, "accept",
-               "Clear the page that a loss cannot be ruled out, or that a ledger went back", " site-17");
+  add_word(adopt_ledgers, "adopt", "Let an upper node go on from a ledger that is old or empty", " upper-0");
+  add_word(accept_pages, "accept",
+           "Clear the page that a loss cannot be ruled out, or that a ledger went back", " site-17");
 
   CLI::App* apply =
       add_verb(*pool, *options, "apply", "Add servers, sites or upper nodes, or change carriers, under load",

@@ -15,6 +15,34 @@ NodeId node_named(const std::string& name) {
   return *node;
 }
 
+constexpr std::array<const char*, node::kPages.size()> kPageKeys = {"in_doubt", "missing", "behind"};
+
+node::PageNames pages_in(const Json& turn, const char* key) {
+  node::PageNames names = {};
+  if (!turn.contains(key)) return names;
+  for (const node::Page page : node::kPages) {
+    if (turn.at(key).contains(kPageKeys[page])) names[page] = id_of(turn.at(key).at(kPageKeys[page]));
+  }
+  return names;
+}
+
+node::LedgerNames ledgers_in(const Json& turn, const char* key) {
+  node::LedgerNames names;
+  if (!turn.contains(key)) return names;
+  for (const auto& [upper, name] : turn.at(key).items()) names[node_named(upper).index()] = id_of(name);
+  return names;
+}
+
+void put(Json& turn, const char* key, const node::PageNames& names) {
+  for (const node::Page page : node::kPages) {
+    if (names[page] != 0) turn[key][kPageKeys[page]] = text_of_id(names[page]);
+  }
+}
+
+void put(Json& turn, const char* key, const node::LedgerNames& names) {
+  for (const auto& [upper, name] : names) turn[key][NodeId::upper(upper).name()] = text_of_id(name);
+}
+
 }  // namespace
 
 TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) {
@@ -22,8 +50,15 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
   try {
     for (const auto& [name, turn] : document.at("turns").items()) {
       node::Turn& its = turns[node_named(name).index()];
-      its = {number(turn, "number"), id_of(turn.at("value")), turn.value("adopted", false),
-             turn.value("accepted", false)};
+      // 0.7.0's flags `adopted` and `accepted` do not say what they are about, so they count for nothing.
+      its = {.number = number(turn, "number"),
+             .value = id_of(turn.at("value")),
+             .pages = pages_in(turn, "pages"),
+             .accepted = pages_in(turn, "accepted_pages"),
+             .refused = ledgers_in(turn, "refused_ledgers")};
+      if (turn.contains("adoption"))
+        its.adoption = {id_of(turn.at("adoption")), ledgers_in(turn, "adopted_ledgers")};
+      if (turn.contains("warrant")) its.warrant = number(turn, "warrant");
       if (!turn.contains("term")) continue;
       its.holder = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
       if (its.holder.upper >= settings.uppers)
@@ -41,8 +76,12 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
   for (const auto& [site, turn] : turns) {
     Json& entry = document["turns"][NodeId::site(site).name()];
     entry = {{"number", turn.number}, {"value", text_of_id(turn.value)}};
-    if (turn.is_adopted) entry["adopted"] = true;
-    if (turn.is_accepted) entry["accepted"] = true;
+    put(entry, "pages", turn.pages);
+    put(entry, "accepted_pages", turn.accepted);
+    put(entry, "refused_ledgers", turn.refused);
+    put(entry, "adopted_ledgers", turn.adoption.ledgers);
+    if (turn.adoption.id != 0) entry["adoption"] = text_of_id(turn.adoption.id);
+    if (turn.warrant != 0) entry["warrant"] = turn.warrant;
     if (turn.holder.term == 0) continue;
     entry["upper"] = NodeId::upper(turn.holder.upper).name();
     entry["boot"] = text_of_id(turn.holder.boot);

@@ -21,6 +21,11 @@ struct TurnBook {
     return turn != turns.end() && turn->second.holder.term != 0 ? turn->second.holder.upper
                                                                 : settings.upper_of_site(site);
   }
+  /// Whether `ranpool pool adopt` for that node is about the site: it has the site, or has been refused it.
+  bool concerns(int site, int upper, const protocol::Settings& settings) const {
+    return upper_of(site, settings) == upper ||
+           (turns.contains(site) && turns.at(site).refused.contains(upper));
+  }
   bool operator==(const TurnBook&) const = default;
 
   node::Turns::BySite turns;

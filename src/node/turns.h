@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -25,13 +26,42 @@ struct Holder {
   bool operator==(const Holder&) const = default;
 };
 
+/// What an upper node pages for until it is mended or accepted. It is an index of PageNames.
+enum Page : std::uint8_t { kInDoubtPage, kMissingPage, kBehindPage };
+inline constexpr std::array kPages = {kInDoubtPage, kMissingPage, kBehindPage};
+/// A name changes with the runs or the gaps that its page is about. 0 is no page.
+using PageNames = std::array<std::uint64_t, kPages.size()>;
+
+/// By upper node: a ledger, named by the last value that it drew. An empty one has drawn none, which is 0.
+using LedgerNames = std::map<int, std::uint64_t>;
+
+/// `ranpool pool adopt`: these may take the next turn though they are not the latest.
+struct Adoption {
+  std::uint64_t id = 0;      ///< random, and 0 for none
+  LedgerNames ledgers = {};  ///< 0 is whichever that node starts with
+  bool operator==(const Adoption&) const = default;
+};
+
 /// The map's store has one for each site, and the ledger that has its value is the site's present one.
 struct Turn {
   std::uint32_t number = 0;  ///< 0 until the first
   std::uint64_t value = 0;   ///< random
-  bool is_adopted = false;   ///< `ranpool pool adopt`: any ledger may take the next turn
-  bool is_accepted = false;  ///< `ranpool pool accept`: the site's open doubts are to be forgotten
   Holder holder = {};
+  // What the operator can see, and the operator's word on it. None of it outlasts the turn.
+  PageNames pages = {};
+  PageNames accepted = {};
+  LedgerNames refused = {};
+  Adoption adoption = {};
+  std::uint32_t warrant = 0;  ///< as protocol::Warrant
+
+  /// `ranpool pool accept`.
+  void accept() { accepted = pages; }
+  /// `ranpool pool adopt`. If the node has been refused with a ledger that is not empty, it is about that
+  /// one.
+  void adopt(int upper, std::uint64_t id) {
+    adoption.id = id;
+    adoption.ledgers[upper] = refused.contains(upper) ? refused.at(upper) : 0;
+  }
   bool operator==(const Turn&) const = default;
 };
 

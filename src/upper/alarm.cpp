@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/random.h"
 #include "protocol/spread.h"
 
 namespace ranpool::upper {
@@ -21,6 +22,17 @@ std::string names_of(const std::vector<NodeId>& nodes) {
   return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
 }
 
+// The low bits of a doubt's name tell apart two doubts of the same runs.
+constexpr std::uint64_t kChangeBits = 0xFFFF;
+// A ledger goes back only between two lives, and a name is for one turn.
+constexpr std::uint64_t kNameOfBehind = 1;
+
+std::uint64_t name_of_missing(const Ledger& ledger) {
+  std::uint64_t name = 0;
+  for (const auto& [gap, blocks] : ledger.missing()) name += mix(mix(gap.user, gap.first), gap.next);
+  return name;
+}
+
 }  // namespace
 
 Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
@@ -31,6 +43,7 @@ Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Place
 
 void Alarm::on_runs() {
   const RunId present = ledger_.head().present;
+  ++changes_;
   users_named_ = boots_.now() + kToNameUsers;
   if (are_earlier_settled_) unsettled_ = boots_.now();
   are_earlier_settled_ = std::ranges::all_of(
@@ -48,14 +61,55 @@ void Alarm::settle_earlier() {
   are_earlier_settled_ = true;
 }
 
-void Alarm::accept(bool is_silent) {
-  settle_earlier();
+bool Alarm::has_gone_silent(Slot silence) const {
+  const Run* present = ledger_.head().present == 0 ? nullptr : ledger_.run(ledger_.head().present);
+  return present != nullptr && !present->is_settled && silence >= kPageAfter;
+}
+
+std::uint64_t Alarm::name_of_doubt(Slot silence) const {
+  std::uint64_t name = 0;
   for (const Run& run : ledger_.runs()) {
-    if (run.id != ledger_.head().present || is_silent)
-      ledger_.set_run({run.id, run.order, run.is_sealed, true, true});
+    if (!run.is_settled && (run.id != ledger_.head().present || run.id == 0)) name = mix(name, run.id);
   }
+  // The present run may serve again, so its page is about this very silence.
+  if (has_gone_silent(silence)) name = mix(mix(name, ledger_.reader()), silences_);
+  return (name & ~kChangeBits) | (changes_ & kChangeBits);
+}
+
+void Alarm::accept_doubt(std::uint64_t name, Slot silence) {
+  // A life that has seen no change has the very doubt that the last one had.
+  const std::uint64_t ignored = changes_ == 1 ? kChangeBits : 0;
+  if ((name | ignored) != (name_of_doubt(silence) | ignored)) return;
+  if (has_gone_silent(silence)) {
+    Run present = *ledger_.run(ledger_.head().present);
+    present.is_settled = true;
+    ledger_.set_run(present);
+  }
+  settle_earlier();
+  page(silence);
+}
+
+void Alarm::accept_behind(bool is_away) {
+  // A life that has not paged yet may have been restored once more, and the servers must be able to show
+  // that.
+  if (pages_.count(node::kBehindPage) > 0) {
+    for (Run run : ledger_.runs()) {
+      run.is_accepted |= run.id != ledger_.head().present || is_away;
+      ledger_.set_run(run);
+    }
+  }
+  Head head = ledger_.head();
+  head.behind = Head::Behind::kNo;
+  ledger_.set_head(head);
+  pages_.set(node::kBehindPage, 0);
+}
+
+void Alarm::accept(const node::PageNames& accepted, Slot silence, bool is_away) {
+  if (accepted[node::kInDoubtPage] != 0) accept_doubt(accepted[node::kInDoubtPage], silence);
+  if (accepted[node::kBehindPage] != 0) accept_behind(is_away);
+  if (accepted[node::kMissingPage] == 0 || accepted[node::kMissingPage] != name_of_missing(ledger_)) return;
   for (const auto& [gap, blocks] : ledger_.missing()) ledger_.end_missing(gap);
-  missing_.set(0);
+  pages_.set(node::kMissingPage, 0);
 }
 
 void Alarm::judge_freed(const protocol::CopyId& copy) {
@@ -79,7 +133,7 @@ void Alarm::judge_missing(const Census::Answers& answers) {
     ledger_.end_missing(gap);
     context_.count(Counter::lost_blocks, blocks);
   }
-  missing_.set(missing);
+  pages_.set(node::kMissingPage, missing, name_of_missing(ledger_));
 }
 
 bool Alarm::judge(const Census::Answers& answers) {
@@ -100,7 +154,7 @@ bool Alarm::judge(const Census::Answers& answers) {
     if (is_harmed) harmed.add(NodeId::server(server));
     if (is_harmed || answers.holds_earlier_runs[server]) no_witnesses.add(NodeId::server(server));
   }
-  if (missing_.get() > 0) judge_missing(answers);
+  if (pages_.count(node::kMissingPage) > 0) judge_missing(answers);
   const bool has_moved =
       places_.judge(answers, !is_behind() && (are_earlier_settled_ || !harmed.has_two_domains()));
   // One copy is enough to keep its user waiting.
@@ -127,13 +181,13 @@ Alarm::Unwitnessed Alarm::unwitnessed() const {
 
 void Alarm::page(Slot silence) {
   const std::string site = NodeId::site(ledger_.site()).name();
-  const Run* present = ledger_.head().present == 0 ? nullptr : ledger_.run(ledger_.head().present);
-  const bool is_silent = present != nullptr && !present->is_settled && silence >= kPageAfter;
+  const bool is_silent = has_gone_silent(silence);
   // A page for a silent run stands on when the run is replaced.
-  const bool is_replaced =
-      !are_earlier_settled_ && (in_doubt_.get() > 0 || boots_.now() - unsettled_ >= kPageAfter);
+  const bool is_replaced = !are_earlier_settled_ &&
+                           (pages_.count(node::kInDoubtPage) > 0 || boots_.now() - unsettled_ >= kPageAfter);
   const Unwitnessed servers = is_silent || is_replaced ? unwitnessed() : Unwitnessed{};
-  if (in_doubt_.set(servers.has_two_domains ? 1 : 0)) {
+  if (pages_.set(node::kInDoubtPage, servers.has_two_domains ? 1 : 0,
+                 servers.has_two_domains ? name_of_doubt(silence) : 0)) {
     context_.host.log(
         servers.has_two_domains,
         servers.has_two_domains
@@ -159,17 +213,18 @@ void Alarm::page(Slot silence) {
 
 void Alarm::tick(Slot silence, std::int64_t& questions) {
   if (context_.planted(PlantedBug::kTrustSuccessor) && !are_earlier_settled_) settle_earlier();
+  silences_ += silence < std::exchange(last_silence_, silence) ? 1 : 0;
   wants_freed_ |= silence == kPageAfter || (is_behind() && boots_.now() == users_named_);
   if (places_.has_doubts() &&
       ((are_earlier_settled_ && !is_behind()) || context_.planted(PlantedBug::kAskNobody)))
     places_.end_settled();
   if (handing_.take_news_of_gaps()) judge_missing({});
-  if (wants_freed_ || places_.has_doubts() || !are_earlier_settled_ || missing_.get() > 0) {
+  if (wants_freed_ || places_.has_doubts() || !are_earlier_settled_ || pages_.count(node::kMissingPage) > 0) {
     census_.tick(questions, [this](const Census::Answers& answers) { return judge(answers); });
   } else {
     census_.rest();
   }
-  behind_.set(is_behind() ? 1 : 0);
+  pages_.set(node::kBehindPage, is_behind() ? 1 : 0, kNameOfBehind);
   if ((boots_.now() + ledger_.site()) % kSlotsPerLook == 0) page(silence);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "upper/pages.h"
 #include "upper/places.h"
-#include "upper/share.h"
 
 namespace ranpool::upper {
 
@@ -21,14 +21,14 @@ class Alarm {
   bool awaits_first_answers() const { return ledger_.is_blank() && wants_freed_; }
   /// After a change of the ledger's runs, or of which one is present.
   void on_runs();
-  /// `ranpool pool accept`. It covers the present run only if that is silent.
-  void accept(bool is_silent);
+  /// `ranpool pool accept`. A page ends only if it is still about what it was when it got that name.
+  /// `silence` is as for `tick`, and `is_away` says that the present run cannot tell what the ledger lacks.
+  void accept(const node::PageNames& accepted, Slot silence, bool is_away);
+  Pages& pages() { return pages_; }
   /// Once a slot. `silence` is the present run's, in slots, and `questions` is as for Census::tick.
   void tick(Slot silence, std::int64_t& questions);
   /// The site goes to another node, which pages for it from now on.
-  void leave_gauges() {
-    for (Share* share : {&in_doubt_, &missing_, &behind_}) share->set(0);
-  }
+  void leave_gauges() { pages_.end_all(); }
 
  private:
   struct Unwitnessed {
@@ -39,6 +39,11 @@ class Alarm {
 
   /// There may then have been runs that the ledger knows nothing of.
   bool is_behind() const { return ledger_.head().behind != Head::Behind::kNo; }
+  /// Whether the present run is unsettled, and has been silent for long enough to page.
+  bool has_gone_silent(Slot silence) const;
+  std::uint64_t name_of_doubt(Slot silence) const;
+  void accept_doubt(std::uint64_t name, Slot silence);
+  void accept_behind(bool is_away);
   void settle_earlier();
   bool judge(const Census::Answers& answers);
   void judge_freed(const protocol::CopyId& copy);
@@ -59,9 +64,10 @@ class Alarm {
   bool wants_freed_ = true;
   /// And, once a new run has named its users, which later ones a ledger that is behind has lost.
   Slot users_named_ = 0;
-  Share in_doubt_{context_.counters, node::Counter::runs_in_doubt};
-  Share missing_{context_.counters, node::Counter::missing_blocks};
-  Share behind_{context_.counters, node::Counter::ledgers_behind};
+  std::uint64_t changes_ = 0;   ///< of the runs in this life, and 1 at first
+  std::uint64_t silences_ = 0;  ///< that have ended
+  Slot last_silence_ = 0;
+  Pages pages_{context_.counters};
 };
 
 }  // namespace ranpool::upper

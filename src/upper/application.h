@@ -119,6 +119,10 @@ class Application : public Sender {
   virtual bool has_lost(int /*site*/) { return false; }
   /// The site's entries, all synced, in any order. Asked after `claim`, once a slot until there is an answer.
   virtual std::optional<std::vector<Entry>> ledger(int site) = 0;
+  /// The map's store has shown that the site is this node's, and that its ledger is the latest or adopted.
+  /// Until then the start may be refused, so undo and replay nothing: only `note` is called. Asked once a
+  /// slot after each claim, until the application is ready for the site's blocks.
+  virtual bool resume(int /*site*/) { return true; }
   /// How many entries a site may have, and at least 16 for each place and 1,024. Asked at start. Beyond that
   /// the oldest are erased, and a copy of their blocks that turns up is `recovered` as one that may repeat.
   virtual std::size_t most_entries() const { return 65'536; }

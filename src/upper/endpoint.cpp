@@ -160,8 +160,15 @@ class Endpoint final : public node::Node {
       seat.link()->follow_store();
       stale += seat.link()->turn().is_stale() ? 1 : 0;
       const bool has_turn = seat.link()->turn().has_turn();
-      if (has_turn && added_.erase(site) > 0 && is_serving_) seat.serve(slot_at(kLongAgo));
+      if (has_turn && added_.contains(site) && seat.resume()) {
+        added_.erase(site);
+        seat.serve(slot_at(kLongAgo));
+      }
       has_all &= has_turn || added_.contains(site);
+    }
+    // Only now, since the sites may have one log, which is the latest only if it is for each.
+    if (has_all && !is_serving_) {
+      for (auto& [site, seat] : seats_) has_all &= seat.resume();
     }
     for (auto& [site, seat] : seats_) {
       if (has_all && !is_serving_ && !added_.contains(site)) seat.serve(slot_at(kLongAgo));

@@ -23,6 +23,8 @@ class Seat {
   void claim(node::Term term);
   /// Asks for the ledger if that is still to do, and returns whether it has come just now.
   bool read_ledger();
+  /// As Application::resume.
+  bool resume() { return shared_.calls.application().resume(index()); }
   /// From now on the link hears and speaks. A downlink that is under way goes on.
   void serve(Slot first_slot);
   /// Nothing more is delivered or confirmed.

@@ -165,7 +165,7 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   heard_ = boots_.now();
   // It was taken for dead, or its tail was accepted, and it may acknowledge more.
   if (!is_sealed(run()) && notice.phase == Phase::kServing &&
-      (!is_present() || ledger_.run(run())->is_settled))
+      (!is_present() || ledger_.run(run())->is_settled || ledger_.run(run())->is_accepted))
     record(run(), 0, notice.phase);
   if (!is_sealed(run()) && is_present()) roll_.on_echo(notice.roll, alarm_.are_earlier_settled(), outbox_);
 
@@ -270,7 +270,7 @@ bool SiteLink::is_serving() const {
 }
 
 void SiteLink::follow_store() {
-  if (turn_.tick()) alarm_.accept(run() == 0 || silence() > kSilentSlots);
+  alarm_.accept(turn_.tick(alarm_.pages().names()), silence(), run() == 0 || silence() > kSilentSlots);
 }
 
 void SiteLink::tick(std::int64_t& questions) {

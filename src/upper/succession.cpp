@@ -71,7 +71,7 @@ int Succession::holder_of(int site) const {
 }
 
 Succession::Refusal Succession::refusal_of(const Site& its) const {
-  return {its.stored.value, its.stored.is_adopted, boots_.members().version};
+  return {its.stored.value, its.stored.adoption.id, boots_.members().version};
 }
 
 // Its home is first. The others follow in a ring that each site enters elsewhere, so that they share the
@@ -174,7 +174,9 @@ void Succession::give_back(Seat& seat, std::string_view cause) {
   context_.host.log(true, fmt::format("cannot take site-{}: {}", seat.index(), cause));
 }
 
-bool Succession::read_ledger(Seat& seat) try { return seat.read_ledger(); } catch (const ReplacedError&) {
+bool Succession::attempt(Seat& seat, bool (Seat::*step)()) try {
+  return (seat.*step)();
+} catch (const ReplacedError&) {
   throw;
 } catch (const std::exception& error) {
   if (sites_[seat.index()].taken_from.upper == self()) throw;
@@ -192,15 +194,15 @@ void Succession::advance(Seat& seat) {
     if (last != self() && !link.turn().has_turn()) {
       return give_back(seat,
                        fmt::format("the application's storage lacks its latest ledger. If it is the same as "
-                                   "upper-{}'s and has been restored, run `ranpool pool adopt DIR site-{}`",
-                                   last, seat.index()));
+                                   "upper-{}'s and has been restored, run `ranpool pool adopt DIR upper-{}`",
+                                   last, self()));
     }
     ++stale_;
     return;
   }
   // The last holder is fenced by now, so this one must not depend on the store any more.
   const bool may_serve = link.turn().has_turn() || (last != self() && link.turn().is_latest(its.stored));
-  if (seat.serving() != nullptr || !may_serve) return;
+  if (seat.serving() != nullptr || !may_serve || !attempt(seat, &Seat::resume)) return;
   const Slot next = slot_at(context_.now - context_.timing.submitted) + 1;
   const bool is_planned = last != self() && attendance_.is_present(last);
   seat.serve(is_planned || seat.sends(next) ? next + kHandoverSlots : next);
@@ -278,7 +280,7 @@ void Succession::tick() {
     }
     Seat* seat = seat_of(site);
     if (seat == nullptr) continue;
-    if (may_read && read_ledger(*seat)) may_read = its.taken_from.upper == self();
+    if (may_read && attempt(*seat, &Seat::read_ledger)) may_read = its.taken_from.upper == self();
     if (seat->link() != nullptr) advance(*seat);
     if (!seat->is_vacant()) continue;
     seats_.erase(site);

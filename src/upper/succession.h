@@ -35,7 +35,7 @@ class Succession {
   /// What a node found when its storage lacked a site's latest ledger. It tries again once that changes.
   struct Refusal {
     std::uint64_t value = 0;
-    bool is_adopted = false;
+    std::uint64_t adoption = 0;
     node::MapVersion version = 0;
     bool operator==(const Refusal&) const = default;
   };
@@ -69,8 +69,8 @@ class Succession {
   void ask_for(int site);
   void claim(int site);
   void advance(Seat& seat);
-  /// As Seat::read_ledger. Another node's site is given back if that throws.
-  bool read_ledger(Seat& seat);
+  /// Takes a step of the application's. Another node's site is given back if that throws.
+  bool attempt(Seat& seat, bool (Seat::*step)());
   void give_back(Seat& seat, std::string_view cause);
   void announce();
   void report();

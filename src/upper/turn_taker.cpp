@@ -17,40 +17,77 @@ bool TurnTaker::is_latest(const node::Turn& stored) const {
          stored.number < head.turn || stored.number == 0;
 }
 
-bool TurnTaker::tick() {
+bool TurnTaker::is_adopted(const node::Turn& stored) const {
+  const auto named = stored.adoption.ledgers.find(context_.self.index());
+  return !has_turn_ && named != stored.adoption.ledgers.end() &&
+         (named->second == 0 || named->second == inherited_);
+}
+
+node::PageNames TurnTaker::tick(const node::PageNames& pages) {
   node::Turns& turns = context_.host.turns();
-  if (turns.answered() < awaited_read_) return false;
+  if (turns.answered() < awaited_read_ || is_stale_) return {};
+  if (step_ == Step::kRefusing) {
+    is_stale_ = !turns.has_swap(ledger_.site());
+    return {};
+  }
   const Head& head = ledger_.head();
   if (step_ == Step::kSaving && calls_.is_synced(saved_by_)) {
-    turns.swap(ledger_.site(),
-               {from_, {.number = head.turn + 1, .value = head.next_turn, .holder = holder_}});
+    turns.swap(
+        ledger_.site(),
+        {from_, {.number = head.turn + 1, .value = head.next_turn, .holder = holder_, .pages = pages}});
     step_ = Step::kSwapping;
   }
   const std::uint64_t changes = turns.changes();
-  const bool is_due = std::exchange(changes_, changes) != changes || (is_wanted_ && step_ == Step::kIdle);
-  const std::optional<node::Turn> stored = is_due && !is_stale_ ? turns.stored(ledger_.site()) : std::nullopt;
-  if (!stored || (step_ != Step::kIdle && *stored == from_)) return false;
+  const bool has_news = std::exchange(pages_, pages) != pages || is_wanted_;
+  const bool is_due = std::exchange(changes_, changes) != changes || (has_news && step_ == Step::kIdle);
+  const std::optional<node::Turn> stored = is_due ? turns.stored(ledger_.site()) : std::nullopt;
+  if (!stored || (step_ != Step::kIdle && *stored == from_)) return {};
 
   // The site is on its way to another node, whose turns are not this one's to judge.
   if (holder_.term != 0 && stored->holder.term > holder_.term && stored->holder.upper != holder_.upper) {
     is_wanted_ |= std::exchange(step_, Step::kIdle) != Step::kIdle;
-    return false;
+    return {};
   }
   const bool is_ours = is_latest(*stored);
-  if (!is_ours && (has_turn_ || !stored->is_adopted)) {
-    is_stale_ = true;
-    return false;
+  if (!is_ours && !is_adopted(*stored)) {
+    refuse(*stored);
+    return {};
   }
   const bool is_taken = drawn_ > 0 && stored->value == head.next_turn;
   has_turn_ |= is_taken;
   step_ = Step::kIdle;
-  if (!is_taken || is_wanted_ || stored->is_accepted) propose(*stored, is_ours);
-  return stored->is_accepted;
+  if (is_taken) current_ = stored->value;
+  const node::PageNames accepted = stored->value == current_ ? stored->accepted : node::PageNames{};
+  if (accepted != node::PageNames{}) current_ = 0;
+  // A new turn ends each word, also an adoption that this ledger has no need of.
+  if (!is_taken || is_wanted_ || accepted != node::PageNames{} || stored->adoption.id != 0) {
+    propose(*stored, is_ours);
+  } else {
+    publish(*stored);
+  }
+  return accepted;
+}
+
+// The store learns first which ledger it was, so that an `adopt` which follows is about that one.
+void TurnTaker::refuse(const node::Turn& stored) {
+  node::Turn noted = stored;
+  noted.refused[context_.self.index()] = inherited_;
+  is_stale_ = drawn_ > 0 || noted == stored;
+  if (is_stale_) return;
+  context_.host.turns().swap(ledger_.site(), {stored, noted});
+  step_ = Step::kRefusing;
+}
+
+void TurnTaker::publish(const node::Turn& stored) {
+  node::Turn shown = stored;
+  shown.pages = pages_;
+  shown.refused.clear();
+  node::Turns& turns = context_.host.turns();
+  shown == stored ? turns.withdraw(ledger_.site(), stored) : turns.swap(ledger_.site(), {stored, shown});
 }
 
 void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   Head head = ledger_.head();
-  if (stored.is_accepted) head.behind = Head::Behind::kNo;
   if (!is_ours) head.behind = ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack;
   head.turn = std::max(head.turn, stored.number);
   head.last_turn = stored.value;

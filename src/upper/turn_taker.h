@@ -22,18 +22,24 @@ class TurnTaker {
   void renew() { is_wanted_ = true; }
   bool is_taking() const { return is_wanted_ || step_ != Step::kIdle; }
 
-  /// Once a slot. Returns whether the operator has accepted the site's doubts.
-  bool tick();
+  /// Once a slot, with the pages that the store is to show. Returns those that the operator has accepted.
+  node::PageNames tick(const node::PageNames& pages);
 
  private:
-  enum class Step : std::uint8_t { kIdle, kSaving, kSwapping };
+  enum class Step : std::uint8_t { kIdle, kSaving, kSwapping, kRefusing };
 
+  bool is_adopted(const node::Turn& stored) const;
+  void refuse(const node::Turn& stored);
+  void publish(const node::Turn& stored);
   void propose(const node::Turn& stored, bool is_ours);
 
   protocol::Context& context_;
   Calls& calls_;
   Ledger& ledger_;
   std::uint64_t inherited_;  ///< the last life's swap may reach the store after this one has read it
+  /// The turn in which an `accept` counts. One in another has been used, and is back with a restored store.
+  std::uint64_t current_ = inherited_;
+  node::PageNames pages_ = {};
   node::Holder holder_;
   /// A claim may come late. What the store had before it must not take the place of a later turn's value.
   std::uint64_t awaited_read_ = 0;

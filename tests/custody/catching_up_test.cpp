@@ -75,7 +75,7 @@ TEST_F(CatchingUp, ALedgerFromBeforeTheSitesRunServesOnlyOnceItIsAdoptedAndThenP
   const Seq first = first_seq(1);
   EXPECT_EQ(at_upper(Counter::ledgers_stale), 1);
   EXPECT_THAT(delivered(), ElementsAre(first));
-  stage.turns[0].is_adopted = true;
+  stage.turns[0].adopt(kUpper.index(), 1);
   stage.start(kUpper);
   stage.run_for(millis(50));
   EXPECT_THAT(delivered(), ElementsAre(first, first + 1));

@@ -99,7 +99,7 @@ TEST_F(Silence, RestartsInTurnWhileACrashedSiteIsAwayPageUntilAcceptedAndCountNo
   EXPECT_TRUE(pages());
   EXPECT_THAT(application.gaps, IsEmpty());
   EXPECT_EQ(std::ssize(application.ends), places);
-  stage.turns[0].is_accepted = true;
+  stage.turns[0].accept();
   EXPECT_FALSE(pages());
 }
 

@@ -85,9 +85,10 @@ TEST_P(TurnsTest, AThreadGrantsWishesAndShowsTheOperatorsFlags) {
     turns.swap(0, {{number, number}, next});
     ASSERT_TRUE(eventually([&] { return turns.stored(0) == next; }));
   }
+  const Turn adopted{.number = 20, .value = 20, .adoption = {7, {{1, 0}}}};
   update_turns(*open_turn_store(folder.path(), settings), settings,
-               [](TurnBook& book) { book.turns.at(0).is_accepted = true; });
-  EXPECT_TRUE(eventually([&] { return turns.stored(0) == Turn{20, 20, false, true}; }));
+               [](TurnBook& book) { book.turns.at(0).adopt(1, 7); });
+  EXPECT_TRUE(eventually([&] { return turns.stored(0) == adopted; }));
 }
 
 TEST_P(TurnsTest, DamagedTurnsAreNeverTakenForNone) {

@@ -57,11 +57,11 @@ class PlayedPool : public testing::Test {
   /// Puts the application's storage back. With no run recorded since, the store cannot tell.
   void restore(const decltype(fake::Application::ledgers)& backup) {
     stage.application.ledgers = backup;
-    for (auto& [site, turn] : stage.turns) turn.is_adopted = true;
+    for (auto& [site, turn] : stage.turns) turn.adopt(kUpper.index(), 1);
     restart_upper();
   }
   void accept() {
-    for (auto& [site, turn] : stage.turns) turn.is_accepted = true;
+    for (auto& [site, turn] : stage.turns) turn.accept();
     pass(millis(20));
   }
 

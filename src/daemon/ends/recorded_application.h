@@ -23,6 +23,7 @@ class RecordedApplication final : public upper::Application {
   void follow(const protocol::Settings& settings) { settings_ = &settings; }
 
   void claim(int site) override { outside_.claim(site); }
+  bool resume(int site) override { return outside_.resume(site); }
   bool shares_storage() const override { return outside_.shares_storage(); }
   bool has_lost(int site) override { return outside_.has_lost(site); }
   void release(int site) override { outside_.release(site); }

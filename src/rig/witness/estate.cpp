@@ -209,8 +209,9 @@ void Estate::operate() {
 void Estate::adopt(NodeId upper) {
   ++adoptions_;
   map_.edit_turns([&](membership::TurnBook& book) {
-    for (auto& [site, turn] : book.turns)
-      turn.is_adopted |= storage_ || scenario_.settings.upper_of_site(site) == upper.index();
+    for (auto& [site, turn] : book.turns) {
+      if (book.concerns(site, upper.index(), scenario_.settings)) turn.adopt(upper.index(), adoptions_);
+    }
   });
 }
 

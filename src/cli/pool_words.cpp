@@ -1,0 +1,125 @@
+#include "cli/pool_words.h"
+
+#include <random>
+
+#include "base/error.h"
+#include "cli/numbers.h"
+#include "cli/pool_folder.h"
+#include "membership/map_store.h"
+
+namespace ranpool::cli {
+namespace {
+
+using membership::TurnBook;
+
+constexpr std::array<const char*, node::kPages.size()> kPageTexts = {
+    "a loss cannot be ruled out", "blocks are missing", "the ledger is behind"};
+
+/// `give` returns whether the book has a turn for any site that is meant.
+void give_word(const std::filesystem::path& folder,
+               const std::function<bool(TurnBook&, const protocol::Settings&)>& give) {
+  const Pool pool(folder);
+  const auto store = membership::open_turn_store(folder, pool.settings);
+  const TurnBook after = update_turns(*store, pool.settings, [&](TurnBook& book) {
+    if (give(book, pool.settings)) return;
+    throw InputError(
+        fmt::format("no upper node has taken a turn for those sites in {}. Give the folder that it runs from",
+                    store->name()));
+  });
+  print_words(after, pool.settings.sites);
+}
+
+}  // namespace
+
+std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings,
+                          const membership::TurnBook& book) {
+  std::set<int> sites;
+  for (int site = 0; names.empty() && site < settings.sites; ++site) sites.insert(site);
+  for (const std::string& name : names) {
+    const NodeId node = NodeId::parse(name).value_or(NodeId::the_switch());
+    const bool is_upper = node.kind() == NodeKind::kUpper;
+    if ((!is_upper && node.kind() != NodeKind::kSite) ||
+        node.index() >= (is_upper ? settings.uppers : settings.sites)) {
+      throw InputError(fmt::format("'{}' is not one of this pool's upper-0 to upper-{}, or site-0 to site-{}",
+                                   name, settings.uppers - 1, settings.sites - 1));
+    }
+    for (int site = 0; site < settings.sites; ++site) {
+      if ((is_upper ? book.upper_of(site, settings) : site) == node.index()) sites.insert(site);
+    }
+  }
+  return sites;
+}
+
+void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::string>& names) {
+  std::random_device random;
+  const auto new_id = [&] { return std::uniform_int_distribution<std::uint64_t>(1)(random); };
+  give_word(folder, [&](TurnBook& book, const protocol::Settings& settings) {
+    const std::set<int> sites = sites_named(names, settings, book);
+    const auto is_named = [&](NodeId node) {
+      return std::ranges::any_of(names, [&](const std::string& name) { return NodeId::parse(name) == node; });
+    };
+    bool has_any = false;
+    for (auto& [site, turn] : book.turns) {
+      const bool is_for_any = names.empty() || is_named(NodeId::site(site));
+      std::set<int> uppers;
+      if (sites.contains(site)) uppers.insert(book.upper_of(site, settings));
+      // One that found nothing may only lack its mount, so it begins a ledger only if it is named.
+      for (const auto& [upper, ledger] : turn.refused) {
+        if (is_named(NodeId::upper(upper)) || (is_for_any && ledger != 0)) uppers.insert(upper);
+      }
+      for (const int upper : uppers) turn.adopt(upper, new_id());
+      has_any |= !uppers.empty();
+    }
+    return has_any;
+  });
+}
+
+void accept_pages(const std::filesystem::path& folder, const std::vector<std::string>& names) {
+  // A script may answer a page sooner than the page reaches the store.
+  membership::pause_for(membership::Millis(250), {});
+  bool has_page = false;
+  give_word(folder, [&](TurnBook& book, const protocol::Settings& settings) {
+    bool has_any = has_page = false;
+    for (const int site : sites_named(names, settings, book)) {
+      const auto turn = book.turns.find(site);
+      if (turn == book.turns.end()) continue;
+      turn->second.accept();
+      has_page |= turn->second.pages != node::PageNames{};
+      has_any = true;
+    }
+    return has_any;
+  });
+  if (has_page) return;
+  fmt::print(
+      "Nothing to accept: the map's store shows no page for those sites. An upper node that pages "
+      "all the same cannot reach the store, or cannot sync.\n");
+}
+
+void print_words(const TurnBook& book, int sites) {
+  constexpr const char* kUntil = "until their upper node takes its next turn";
+  std::map<std::pair<std::string, std::string>, std::set<int>> lines;
+  for (const auto& [site, turn] : book.turns) {
+    for (const node::Page page : node::kPages) {
+      if (turn.pages[page] == 0) continue;
+      if (turn.accepted[page] == turn.pages[page]) {
+        lines[{"accepted", fmt::format("{}. The page stands {}", kPageTexts[page], kUntil)}].insert(site);
+      } else {
+        lines[{"paging", kPageTexts[page]}].insert(site);
+      }
+    }
+    for (const auto& [upper, ledger] : turn.refused) {
+      lines[{"refused", fmt::format("upper-{} came with an {} ledger", upper, ledger == 0 ? "empty" : "old")}]
+          .insert(site);
+    }
+    for (const auto& [upper, ledger] : turn.adoption.ledgers) {
+      const char* which = ledger == 0 ? "any ledger" : "the ledger that was refused";
+      lines[{"adopted", fmt::format("upper-{} may go on from {}, {}", upper, which, kUntil)}].insert(site);
+    }
+  }
+  for (const auto& line : lines) {
+    const std::string numbers = numbers_where(sites, [&](int site) { return line.second.contains(site); });
+    fmt::print("{:<8} {:<9} {}: {}\n", "sites", line.first.first, numbers, line.first.second);
+  }
+}
+
+}  // namespace ranpool::cli

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "membership/turn_book.h"
+
+/// `ranpool pool adopt` and `accept`: the operator's word on what the map's store shows of a site.
+namespace ranpool::cli {
+
+/// Of `site-N` and `upper-N`. All of them if none is named. Throws InputError.
+std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings,
+                          const membership::TurnBook& book);
+
+void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::string>& names);
+void accept_pages(const std::filesystem::path& folder, const std::vector<std::string>& names);
+/// The pages and refusals that stand, and the words that no node has read yet.
+void print_words(const membership::TurnBook& book, int sites);
+
+}  // namespace ranpool::cli

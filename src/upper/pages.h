@@ -1,0 +1,32 @@
+#pragma once
+
+#include "node/turns.h"
+#include "upper/share.h"
+
+namespace ranpool::upper {
+
+/// One site's pages: its shares of their gauges, and the names by which `ranpool pool accept` knows them.
+class Pages {
+ public:
+  explicit Pages(node::Counters& counters)
+      : gauges_{{{counters, node::Counter::runs_in_doubt},
+                 {counters, node::Counter::missing_blocks},
+                 {counters, node::Counter::ledgers_behind}}} {}
+
+  std::int64_t count(node::Page page) const { return gauges_[page].get(); }
+  const node::PageNames& names() const { return names_; }
+  /// Returns whether the count changed. With 0 the page ends.
+  bool set(node::Page page, std::int64_t count, std::uint64_t name = 0) {
+    names_[page] = count > 0 ? name : 0;
+    return gauges_[page].set(count);
+  }
+  void end_all() {
+    for (const node::Page page : node::kPages) set(page, 0);
+  }
+
+ private:
+  std::array<Share, node::kPages.size()> gauges_;
+  node::PageNames names_ = {};
+};
+
+}  // namespace ranpool::upper
