@@ -239,6 +239,16 @@ void advance_map(const Options& options) {
   const Pool pool(options.folder);
   require_one_map(options, pool.book);
   const auto store = membership::open_store(options.folder);
+  // The store has gone back, so its words may have been used since.
+  if (pool_map_of(*store, store->read({}), pool.settings).version() < options.known_version) {
+    update_turns(*membership::open_turn_store(options.folder, pool.settings), pool.settings,
+                 [](membership::TurnBook& book) {
+                   for (auto& [site, turn] : book.turns) {
+                     turn.adoption = {};
+                     turn.accepted = {};
+                   }
+                 });
+  }
   print_status(*store, update(*store, pool.settings, [&](PoolMap& newest) {
     newest.leave_out(pool.book.spares);
     newest.advance_to(options.known_version);

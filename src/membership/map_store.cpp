@@ -71,8 +71,11 @@ std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& 
 }
 
 Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId node) {
-  return {open_store(folder), open_turn_store(folder, settings),
-          node ? std::make_shared<FileStore>(folder / (node.name() + kKnownFoldersExtension)) : nullptr};
+  const auto own = [&](const char* extension) {
+    return node ? std::make_shared<FileStore>(folder / (node.name() + extension)) : nullptr;
+  };
+  return {open_store(folder), open_turn_store(folder, settings), own(kKnownFoldersExtension),
+          own(".adoptions")};
 }
 
 std::uint32_t configuration_named(const MapStore::Stored& map, std::int64_t epoch) try {

@@ -52,9 +52,10 @@ std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& 
 struct Stores {
   std::shared_ptr<MapStore> map;
   std::shared_ptr<MapStore> turns;
-  std::shared_ptr<MapStore> folders = {};  ///< a node's own, for its KnownFolders
+  std::shared_ptr<MapStore> folders = {};    ///< a node's own, for its KnownFolders
+  std::shared_ptr<MapStore> adoptions = {};  ///< and its UsedAdoptions
 };
-/// `folders` is DIR/NODE.folders, if a `node` is given.
+/// The last two are DIR/NODE.folders and DIR/NODE.adoptions, if a `node` is given.
 Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId node = {});
 
 /// These throw InputError, with the store's name, for a damaged text.

@@ -49,11 +49,16 @@ void TurnKeeper::note_entered(const Folders& folders, const PoolMap& map) {
 
 void TurnKeeper::read(const std::stop_token& stop) {
   MapStore::Stored stored = stores_.turns->read(stop);
-  if (stored.text != stored_.text) book_ = turn_book_of(*stores_.turns, stored, *settings_);
+  if (stored.text != stored_.text) {
+    TurnBook book = turn_book_of(*stores_.turns, stored, *settings_);
+    used_.take_from(book);
+    book_ = std::move(book);
+  }
   stored_ = std::move(stored);
 }
 
 bool TurnKeeper::write(TurnBook book, const std::stop_token& stop) {
+  used_.note(book_, book);
   if (book == book_) return true;
   std::string text = book.json(*settings_);
   if (!stores_.turns->replace(stored_, text, stop)) return false;

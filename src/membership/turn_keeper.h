@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "membership/known_folders.h"
+#include "membership/used_adoptions.h"
 
 namespace ranpool::membership {
 
@@ -38,6 +39,7 @@ class TurnKeeper {
   const protocol::Settings* settings_;
   Stores stores_;
   KnownFolders known_;
+  UsedAdoptions used_{stores_.adoptions};
   Folders entered_;  ///< A folder takes a place only once. If it has lost it since, it is the older one.
   MapStore::Stored stored_;
   TurnBook book_;  ///< of `stored_`
