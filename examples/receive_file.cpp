@@ -13,7 +13,8 @@
 struct FileReceiver final : ranpool::Receiver {
   void restore(ranpool::Bytes saved) override {
     if (saved.size() == sizeof got) std::memcpy(&got, saved.data(), sizeof got);
-    require(ftruncate(file, static_cast<off_t>(got.bytes)) == 0, "truncate");
+    if (lseek(file, 0, SEEK_END) < static_cast<off_t>(got.bytes))
+      throw ranpool::InputError("the file is shorter than its records say. Restore both from one backup");
     replier.bytes = got.bytes;
     std::cerr << "receive_file: starting at byte " << got.bytes << '\n';
   }
@@ -28,6 +29,8 @@ struct FileReceiver final : ranpool::Receiver {
     require(pwrite(file, bytes.data(), bytes.size(), static_cast<off_t>(got.bytes)) == std::ssize(bytes),
             "write");
     got = {got.blocks + 1, got.bytes + bytes.size(), is_last ? 1U : 0U};
+    // Until now, whatever lay beyond might have been the only copy of a part.
+    if (is_last) require(ftruncate(file, static_cast<off_t>(got.bytes)) == 0, "truncate");
     replier.bytes = got.bytes;
     if (got.bytes >= crash_at) require(std::raise(SIGKILL) == 0, "raise");
   }

@@ -76,14 +76,13 @@ void DurableApplication::import_shared(const std::filesystem::path& folder, cons
                                        const std::function<std::vector<std::uint8_t>(int site)>& checkpoint) {
   const auto by_site = cursors_by_site(network, cursors);
   Log::prepare(folder);
-  for (const auto& [site, own] : by_site) {
-    if (durable::has_site_log(folder, site)) {
-      throw InputError(fmt::format("{} has a log of site-{} already, and cursors are imported once",
-                                   folder.string(), site));
-    }
-  }
-  for (const auto& [site, own] : by_site)
-    durable::begin_site_log(folder, site, upper::imported_ledger(network.epoch, site, own), checkpoint(site));
+  std::vector<int> sites;
+  sites.reserve(by_site.size());
+  for (const auto& [site, own] : by_site) sites.push_back(site);
+  durable::import_site_logs(folder, sites, [&](int site) {
+    durable::begin_site_log(folder, site, upper::imported_ledger(network.epoch, site, by_site.at(site)),
+                            checkpoint(site));
+  });
 }
 
 DurableApplication::DurableApplication(const std::filesystem::path& folder, Receiver& receiver,
@@ -121,19 +120,21 @@ void DurableApplication::release(int site) {
 
 std::optional<std::vector<upper::Entry>> DurableApplication::ledger(int site) { return logs_->ledger(site); }
 
+bool DurableApplication::resume(int site) { return logs_->resume(site); }
+
 void DurableApplication::deliver(const upper::Block& block, const upper::Entry& entry, Nanos /*now*/) {
   if (take_at_once_) take_at_once_(block);
-  logs_->add(call_of(Kind::kDeliver, entry, block), to_log(block));
+  logs_->add(call_of(Kind::kDeliver, entry, block), take_at_once_ ? Bytes{} : block.bytes);
 }
 
 void DurableApplication::deliver_in_doubt(const upper::Block& block, const upper::Entry& entry,
                                           Nanos /*now*/) {
-  logs_->add(call_of(Kind::kDeliverInDoubt, entry, block), to_log(block));
+  logs_->add(call_of(Kind::kDeliverInDoubt, entry, block), block.bytes);
 }
 
 void DurableApplication::recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
                                    Nanos /*now*/) {
-  logs_->add(call_of(Kind::kRecovered, entry, block, flags), to_log(block));
+  logs_->add(call_of(Kind::kRecovered, entry, block, flags), block.bytes);
 }
 
 void DurableApplication::gap(const upper::Range& range, const upper::Entry& entry, Nanos /*now*/) {

@@ -30,12 +30,15 @@ struct Record {
 
 /// A program's side of a DurableApplication. The calls take turns on a thread that is not the pool's, so they
 /// may block, though nothing is synced meanwhile. What they throw comes out of `Pool::run_upper`.
+///
+/// No call begins before the pool has found the log to be the latest, or adopted, so a start that is refused
+/// makes none. Nor does one begin once another process has restored a receiver from the same folder.
 class Receiver {
  public:
   virtual ~Receiver() = default;
 
   /// First at each start: go back to this checkpoint, which is empty for a new log. The records since then
-  /// come again.
+  /// come again. Throw if the program's own files lack what the checkpoint says that they have.
   virtual void restore(Bytes checkpoint) = 0;
   /// The next record, which is on the disk already.
   virtual void take(const Record& record) = 0;
@@ -48,7 +51,8 @@ struct DurableOptions {
   upper::Sender* sender = nullptr;  ///< of the downlink, if there is any. It is called on the pool's thread
   std::size_t checkpoint_bytes = std::size_t{64} << 20;  ///< of the log, between checkpoints
   /// For a program that passes blocks on and cannot wait for a disk. It gets each kDeliver block at once, on
-  /// the pool's thread, and maybe again after a crash. No record then has bytes.
+  /// the pool's thread, and maybe again after a crash. Those records then have no bytes. Blocks that are in
+  /// doubt or recovered come only to the Receiver, with their bytes, so pass them on from there.
   std::function<void(const upper::Block&)> take_at_once = {};
   /// The least time from the start of one sync to that of the next. A few milliseconds save CPU time and disk
   /// writes. The pool then holds each block, and the receiver waits for it, up to that much longer.
@@ -58,9 +62,9 @@ struct DurableOptions {
 /// Makes the receiver of one site, each time that this node takes the site. It and each receiver are called
 /// on that site's own thread, and the receiver is destroyed there once the site has moved on.
 ///
-/// The last node's receiver may still take a few records, or make a checkpoint, while the next one is
-/// restored. It takes only records that the next one gets too, under the same numbers. So write each record's
-/// effects under its site and number, where writing them again changes nothing.
+/// The last node's receiver may still be in one call while the next one is restored. It takes only records
+/// that the next one gets too, under the same numbers. So write each record's effects under its site and
+/// number, where writing them again changes nothing.
 using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
 
 struct SharedOptions {
@@ -73,7 +77,7 @@ struct SharedOptions {
 /// through crashes and power cuts. It serves one `Pool::run_upper`.
 ///
 /// That run throws ReplacedError if another process starts on the folder, or the folder is restored from a
-/// backup, and InputError if the log is damaged.
+/// backup, and InputError if the log is damaged, or a backup has been unpacked beside it.
 class DurableApplication final : public upper::Application {
  public:
   /// Makes the first log of a program that kept cursors for an earlier release: all of them, and what its
@@ -81,7 +85,7 @@ class DurableApplication final : public upper::Application {
   static void import(const std::filesystem::path& folder, const Network& network,
                      std::span<const upper::StoredCursor> cursors, Bytes checkpoint);
   /// The same for a folder that the upper nodes share: it makes the log of each site that has a cursor here.
-  /// If one of those has a log, it makes none.
+  /// If one of those has a log, it makes none. One that was cut off must be repeated.
   static void import_shared(const std::filesystem::path& folder, const Network& network,
                             std::span<const upper::StoredCursor> cursors,
                             const std::function<std::vector<std::uint8_t>(int site)>& checkpoint);
@@ -108,6 +112,7 @@ class DurableApplication final : public upper::Application {
   bool has_lost(int site) override;
   void release(int site) override;
   std::optional<std::vector<upper::Entry>> ledger(int site) override;
+  bool resume(int site) override;
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
   void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
   void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
@@ -132,8 +137,6 @@ class DurableApplication final : public upper::Application {
   }
 
  private:
-  Bytes to_log(const upper::Block& block) const { return take_at_once_ ? Bytes{} : block.bytes; }
-
   upper::Sender& sender_;
   std::function<void(const upper::Block&)> take_at_once_;
   bool shares_storage_ = false;

@@ -62,20 +62,23 @@ class Ledgers {
     const auto add = [&](Bytes more) { bytes.insert(bytes.end(), more.begin(), more.end()); };
     add(bytes_of(Snapshot{records_, entries_.size()}));
     for (const auto& [key, entry] : entries_) add(bytes_of(entry));
-    log.restart(bytes, checkpoint);
+    Batch batch;
+    batch.add(bytes, checkpoint);
+    log.restart(batch);
   }
 
-  void play(Bytes body, Receiver& receiver) {
+  /// Nothing for a note.
+  std::optional<Record> play(Bytes body) {
     const auto call = take_from<Call>(body);
     put(call.entry);
-    if (call.kind == Call::kNote) return;
+    if (call.kind == Call::kNote) return std::nullopt;
     if (call.kind > static_cast<std::uint8_t>(Kind::kEnd)) throw Log::Unreadable();
-    receiver.take({.kind = static_cast<Kind>(call.kind),
-                   .number = records_++,
-                   .block = {call.user, call.seq, body, call.slot, call.snr_db, call.run, call.origin},
-                   .flags = {call.in_doubt != 0, call.may_repeat != 0},
-                   .next = call.next,
-                   .is_settled = call.is_settled != 0});
+    return Record{.kind = static_cast<Kind>(call.kind),
+                  .number = records_++,
+                  .block = {call.user, call.seq, body, call.slot, call.snr_db, call.run, call.origin},
+                  .flags = {call.in_doubt != 0, call.may_repeat != 0},
+                  .next = call.next,
+                  .is_settled = call.is_settled != 0};
   }
 
  private:
@@ -85,23 +88,65 @@ class Ledgers {
 
 }  // namespace
 
-/// A log that has been claimed, replayed to its receiver, and begun anew.
+/// A log that has been claimed. It may be a backup, or empty for want of its volume. So it takes the pool's
+/// notes, by which the pool finds out, and its receiver hears nothing until `resume`.
 class LogWriter::Open {
  public:
-  Open(const std::filesystem::path& folder, const std::function<Receiver&()>& make_receiver)
-      : log(folder), receiver(make_receiver()) {
-    bool is_restored = false;
-    log.read([&](Bytes body) {
-      if (std::exchange(is_restored, true)) return ledgers.play(body, receiver);
-      receiver.restore(ledgers.load(body));
+  struct Abandoned : std::exception {};
+
+  /// The arguments outlive it.
+  Open(Log& log, const std::atomic<bool>& is_abandoned) : log_(log), is_abandoned_(is_abandoned) {}
+
+  /// Returns the ledgers. It writes all again under this claim: the last claimant's last batch may have come
+  /// so late that the next one would not find it, and would give its numbers to other records.
+  std::map<int, std::vector<upper::Entry>> read() {
+    Ledgers found;
+    log_.read([&](Bytes body) {
+      unplayed_.empty() ? void(found.load(body)) : void(found.play(body));
+      unplayed_.add(body);
     });
-    if (!is_restored) receiver.restore({});
-    ledgers.save(log, receiver.checkpoint());
+    if (unplayed_.empty()) unplayed_.add(bytes_of(Snapshot{}));
+    log_.restart(unplayed_);
+    return found.by_site();
   }
 
-  Log log;
-  Receiver& receiver;
-  Ledgers ledgers;
+  bool has_resumed() const { return receiver_ != nullptr; }
+  void resume(const std::function<Receiver&()>& make_receiver) {
+    log_.outwait_leases();
+    require_claim();
+    receiver_ = &make_receiver();
+    bool is_restored = false;
+    std::exchange(unplayed_, {}).for_each([&](Bytes body) {
+      std::exchange(is_restored, true) ? play(body) : receiver().restore(ledgers_.load(body));
+    });
+    checkpoint();
+  }
+
+  /// Of a frame that is synced.
+  void play(Bytes body) {
+    if (!has_resumed()) return unplayed_.add(body);
+    if (const std::optional<Record> record = ledgers_.play(body)) receiver().take(*record);
+  }
+  void checkpoint() {
+    if (has_resumed()) ledgers_.save(log_, receiver().checkpoint());
+  }
+
+ private:
+  void require_claim() {
+    if (is_abandoned_) throw Abandoned();
+    log_.check_lease();
+  }
+  /// For one call.
+  Receiver& receiver() {
+    require_claim();
+    return *receiver_;
+  }
+
+  Log& log_;
+  const std::atomic<bool>& is_abandoned_;
+  Receiver* receiver_ = nullptr;
+  Batch unplayed_;
+  Ledgers ledgers_;
 };
 
 void LogWriter::begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries,
@@ -110,7 +155,7 @@ void LogWriter::begin_log(const std::filesystem::path& folder, std::span<const u
   for (const upper::Entry& entry : entries) ledgers.put(entry);
   Log::prepare(folder);
   const auto require_none = [&] {
-    if (Log::exists(folder))
+    if (Log::exists(folder) && !exists(folder / kImportingFile))
       throw InputError(folder.string() + " has a log already, and cursors are imported once");
   };
   require_none();
@@ -135,7 +180,15 @@ std::optional<std::vector<upper::Entry>> LogWriter::ledger(int site) {
   return (*found_)[site];
 }
 
+bool LogWriter::resume() {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+  if (!std::exchange(may_resume_, true)) wake_.notify_one();
+  return has_resumed_;
+}
+
 void LogWriter::add(const Call& call, Bytes block) {
+  has_records_ |= call.kind != Call::kNote;
   of_slot_.add(bytes_of(call), block);
   ++calls_;
 }
@@ -151,6 +204,8 @@ std::size_t LogWriter::unsynced() {
   }
   of_slot_.clear();
   waiting_calls_ = calls_;
+  // A record says as much, and a program's own Application around this one may not pass `resume` on.
+  may_resume_ |= has_records_;
   wake_.notify_one();
   return calls_ - synced_calls_;
 }
@@ -174,38 +229,54 @@ void LogWriter::run(const std::function<Receiver&()>& receiver) try {
     if (!is_claimed_ || is_abandoned_) return;
   }
   Log::prepare(folder_);
-  Open open(folder_, receiver);
-  auto found = open.ledgers.by_site();
-  {
-    const std::scoped_lock lock(mutex_);
-    found_ = std::move(found);
+  if (exists(folder_ / kImportingFile))
+    throw InputError("the import into " + folder_.string() + " has not ended. If it was cut off, repeat it");
+  Log log(folder_);
+  try {
+    serve(log, receiver);
+  } catch (const std::system_error&) {
+    // On NFS, that is how a file fails once a successor has removed it.
+    log.check_claim();
+    throw;
   }
-  serve(open);
+} catch (const Open::Abandoned&) {
+  return;
 } catch (...) {
   const std::scoped_lock lock(mutex_);
   failure_ = std::current_exception();
 }
 
-void LogWriter::serve(Open& open) {
+void LogWriter::serve(Log& log, const std::function<Receiver&()>& receiver) {
   // So that an idle claimant learns of its successor too.
   constexpr std::chrono::seconds kBetweenChecks(1);
+  Open open(log, is_abandoned_);
+  auto found = open.read();
+  std::unique_lock lock(mutex_);
+  found_ = std::move(found);
+  const auto is_to_resume = [&] { return may_resume_ && !has_resumed_; };
   Batch batch;
-  for (bool is_last = false; !is_last; batch.clear()) {
-    std::unique_lock lock(mutex_);
-    wake_.wait_for(lock, kBetweenChecks, [&] { return !waiting_.empty() || is_finishing_ || is_abandoned_; });
+  for (bool is_last = false; !is_last; batch.clear(), lock.lock()) {
+    wake_.wait_for(lock, kBetweenChecks,
+                   [&] { return !waiting_.empty() || is_to_resume() || is_finishing_ || is_abandoned_; });
+    // Before the notes, so that a node whose receiver fails takes no turn from the site's last node.
+    if (is_to_resume()) {
+      lock.unlock();
+      open.resume(receiver);
+      lock.lock();
+      has_resumed_ = true;
+    }
     if (is_abandoned_) return;
     std::swap(batch, waiting_);
     const std::uint64_t calls = waiting_calls_;
     is_last = is_finishing_;
     lock.unlock();
     const auto next_sync = std::chrono::steady_clock::now() + sync_interval_;
-    batch.empty() ? open.log.check_claim() : open.log.append(batch);
+    batch.empty() ? log.check_claim() : log.append(batch);
     lock.lock();
     synced_calls_ = calls;
     lock.unlock();
-    batch.for_each([&](Bytes body) { open.ledgers.play(body, open.receiver); });
-    if (is_last || open.log.appended() > checkpoint_bytes_)
-      open.ledgers.save(open.log, open.receiver.checkpoint());
+    batch.for_each([&](Bytes body) { open.play(body); });
+    if (is_last || log.appended() > checkpoint_bytes_) open.checkpoint();
     // Not on `wake_`, which each slot's calls would end.
     if (!is_last) std::this_thread::sleep_until(next_sync);
   }

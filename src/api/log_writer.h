@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -8,6 +9,8 @@
 #include "durable/frames.h"
 
 namespace ranpool::durable {
+
+class Log;
 
 /// Each frame of a log but the first: this, and the block's bytes.
 struct Call {
@@ -32,6 +35,9 @@ static_assert(sizeof(Call) == 120, "the format has no padding");
 /// One claim of one log, and what passes between its thread and the pool's.
 class LogWriter {
  public:
+  /// While a folder has this file, its log may be begun again, and no run starts on it.
+  static constexpr const char* kImportingFile = "importing";
+
   /// Throws InputError if the folder has a log.
   static void begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries,
                         Bytes checkpoint);
@@ -40,15 +46,17 @@ class LogWriter {
             std::chrono::nanoseconds sync_interval = {})
       : folder_(std::move(folder)), checkpoint_bytes_(checkpoint_bytes), sync_interval_(sync_interval) {}
 
-  /// The log's thread. It waits for `claim`, and returns after `finish`, `abandon` or a failure.
+  /// The log's thread. It waits for `claim`, and returns after `finish`, `abandon` or a failure. It asks
+  /// for the receiver only after `resume`.
   void run(const std::function<Receiver&()>& receiver);
 
   // For the pool's thread.
   void claim();
   void add(const Call& call, Bytes block);
   std::uint64_t calls() const { return calls_; }
-  /// These two throw what the log's thread has.
+  /// These three throw what the log's thread has.
   std::optional<std::vector<upper::Entry>> ledger(int site);
+  bool resume();
   std::size_t unsynced();
   /// The thread is to sync what `unsynced` has passed it, and make a checkpoint.
   void finish();
@@ -58,20 +66,23 @@ class LogWriter {
  private:
   class Open;
 
-  void serve(Open& open);
+  void serve(Log& log, const std::function<Receiver&()>& receiver);
 
   const std::filesystem::path folder_;
   const std::size_t checkpoint_bytes_;
   const std::chrono::nanoseconds sync_interval_;
-  // The pool's thread has these two to itself.
+  // The pool's thread has these three to itself.
   Batch of_slot_;
   std::uint64_t calls_ = 0;
+  bool has_records_ = false;
 
   std::mutex mutex_;  ///< for the rest. It is never held across a system call that could wait for a disk
   std::condition_variable wake_;
   bool is_claimed_ = false;
   bool is_finishing_ = false;
-  bool is_abandoned_ = false;
+  std::atomic<bool> is_abandoned_ = false;  ///< it is also read without the lock
+  bool may_resume_ = false;
+  bool has_resumed_ = false;
   std::optional<std::map<int, std::vector<upper::Entry>>> found_;
   Batch waiting_;
   std::uint64_t waiting_calls_ = 0;

@@ -1,10 +1,14 @@
 #include "api/logs.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <deque>
 #include <set>
 #include <thread>
 
 #include "durable/log.h"
+#include "live/durable_file.h"
 
 namespace ranpool::durable {
 namespace {
@@ -28,6 +32,7 @@ class OneLog final : public Logs {
     if (!sites_.insert(site).second || sites_.size() == 1) writer_.claim();
   }
   std::optional<std::vector<upper::Entry>> ledger(int site) override { return writer_.ledger(site); }
+  bool resume(int /*site*/) override { return writer_.resume(); }
   std::size_t unsynced() override { return writer_.unsynced(); }
   void finish() override {
     writer_.unsynced();
@@ -78,18 +83,29 @@ class SiteLogs final : public Logs {
     if (has_lost(site)) return std::nullopt;
     Claim& claim = *claims_.at(site);
     auto entries = claim.writer.ledger(site);
-    claim.is_read = entries.has_value();
+    claim.is_awaited = !entries;
     return entries;
   } catch (const ReplacedError&) {
     release(site);
     return std::nullopt;
   }
 
+  bool resume(int site) override try {
+    if (has_lost(site)) return false;
+    Claim& claim = *claims_.at(site);
+    claim.is_awaited = true;
+    claim.is_awaited = !claim.writer.resume();
+    return !claim.is_awaited;
+  } catch (const ReplacedError&) {
+    release(site);
+    return false;
+  }
+
   std::size_t unsynced() override {
     for (auto next = claims_.begin(); next != claims_.end();) {
       const auto& [site, claim] = *next++;
-      // Only `ledger` tells the pool which site's log cannot be read.
-      if (!claim->is_read) continue;
+      // Only `ledger` and `resume` tell the pool which site's log cannot be read or replayed.
+      if (claim->is_awaited) continue;
       try {
         claim->settled = claim->writer.calls() - claim->writer.unsynced();
       } catch (const ReplacedError&) {
@@ -113,7 +129,7 @@ class SiteLogs final : public Logs {
     Claim(std::filesystem::path folder, std::size_t checkpoint_bytes)
         : writer(std::move(folder), checkpoint_bytes) {}
     LogWriter writer;
-    bool is_read = false;
+    bool is_awaited = true;     ///< by `ledger` or `resume`, or has failed there
     std::uint64_t settled = 0;  ///< its calls that are synced, or never will be
   };
 
@@ -178,6 +194,30 @@ bool has_site_log(const std::filesystem::path& folder, int site) {
 void begin_site_log(const std::filesystem::path& folder, int site, std::span<const upper::Entry> entries,
                     Bytes checkpoint) {
   LogWriter::begin_log(folder_of(folder, site), entries, checkpoint);
+}
+
+void import_site_logs(const std::filesystem::path& folder, const std::vector<int>& sites,
+                      const std::function<void(int site)>& begin) {
+  const auto mark_of = [&](int site) { return folder_of(folder, site) / LogWriter::kImportingFile; };
+  const bool was_cut_off = std::ranges::any_of(sites, [&](int site) { return exists(mark_of(site)); });
+  std::vector<int> left;
+  for (const int site : sites) {
+    if (exists(mark_of(site)) || !has_site_log(folder, site)) {
+      left.push_back(site);
+    } else if (!was_cut_off) {
+      throw InputError(fmt::format("{} has a log of site-{} already, and cursors are imported once",
+                                   folder.string(), site));
+    }
+  }
+  for (const int site : left) {
+    Log::prepare(folder_of(folder, site));
+    live::replace_file(mark_of(site), "");
+  }
+  for (const int site : left) begin(site);
+  for (const int site : left) {
+    std::filesystem::remove(mark_of(site));
+    live::sync_folder(folder_of(folder, site));
+  }
 }
 
 }  // namespace ranpool::durable

@@ -13,6 +13,7 @@ class Logs {
   virtual bool has_lost(int /*site*/) { return false; }
   virtual void release(int /*site*/) {}
   virtual std::optional<std::vector<upper::Entry>> ledger(int site) = 0;
+  virtual bool resume(int site) = 0;
   void add(const Call& call, Bytes block = {}) { write(call, block); }
   virtual std::size_t unsynced() = 0;
   virtual void finish() = 0;
@@ -31,5 +32,9 @@ std::unique_ptr<Logs> site_logs(std::filesystem::path folder, Receivers receiver
 bool has_site_log(const std::filesystem::path& folder, int site);
 void begin_site_log(const std::filesystem::path& folder, int site, std::span<const upper::Entry> entries,
                     Bytes checkpoint);
+/// Calls `begin` for each site, which is to call `begin_site_log`. If that is cut off, no run starts on those
+/// sites, and it may be repeated. Throws InputError if one has had a log before.
+void import_site_logs(const std::filesystem::path& folder, const std::vector<int>& sites,
+                      const std::function<void(int site)>& begin);
 
 }  // namespace ranpool::durable

@@ -1,1 +1,1 @@
-ranpool_library(durable ranpool::history ranpool::base fmt::fmt)
+ranpool_library(durable ranpool::history ranpool::live ranpool::base fmt::fmt)

@@ -8,40 +8,50 @@
 #include <charconv>
 #include <random>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "base/error.h"
+#include "live/durable_file.h"
 
 namespace ranpool::durable {
 namespace {
 
 namespace fs = std::filesystem;
 using history::File;
+using live::sync_folder;
 
 constexpr std::string_view kClaim = ".claim";
 constexpr std::string_view kLog = ".log";
 constexpr std::string_view kUnfinished = ".new";
 
-/// The numbers of the folder's files of these kinds.
-std::set<std::uint64_t> numbers_in(const fs::path& folder, std::initializer_list<std::string_view> kinds) {
-  std::set<std::uint64_t> numbers;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    const std::string name = entry.path().filename();
-    std::int64_t number = 0;
-    std::from_chars(name.data(), name.data() + name.size(), number);
-    for (const std::string_view kind : kinds) {
-      if (number > 0 && name == fmt::format("{}{}", number, kind)) numbers.insert(number);
+/// The numbers of a folder's files.
+struct Listing {
+  explicit Listing(const fs::path& folder) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+      const std::string name = entry.path().filename();
+      std::int64_t number = 0;
+      std::from_chars(name.data(), name.data() + name.size(), number);
+      const auto is = [&](std::string_view kind) { return name == fmt::format("{}{}", number, kind); };
+      if (number <= 0 || !(is(kLog) || is(kClaim) || is(kUnfinished))) continue;
+      all.insert(number);
+      if (is(kLog)) logs.insert(number);
+      if (!is(kUnfinished)) highest_claim = std::max<std::uint64_t>(highest_claim, number);
     }
   }
-  return numbers;
-}
+  bool has_log_below(std::uint64_t number) const { return !logs.empty() && *logs.begin() < number; }
 
-std::uint64_t highest_claim(const fs::path& folder) {
-  const std::set<std::uint64_t> claims = numbers_in(folder, {kClaim, kLog});
-  return claims.empty() ? 0 : *claims.rbegin();
-}
+  std::set<std::uint64_t> all;
+  std::set<std::uint64_t> logs;
+  std::uint64_t highest_claim = 0;
+};
 
-void sync_folder(const fs::path& folder) { File(folder, File::Mode::kRead).sync(); }
+/// It counts the time for which the host is suspended too.
+std::chrono::nanoseconds since_boot() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
 
 /// Nothing if it has gone.
 std::optional<File> open_if_there(const fs::path& path) try {
@@ -80,7 +90,7 @@ void Log::prepare(const fs::path& folder) {
   sync_folder(folder / "..");
 }
 
-bool Log::exists(const fs::path& folder) { return !numbers_in(folder, {kLog}).empty(); }
+bool Log::exists(const fs::path& folder) { return !Listing(folder).logs.empty(); }
 
 fs::path Log::path_of(std::uint64_t claim, std::string_view kind) const {
   return folder_ / fmt::format("{}{}", claim, kind);
@@ -89,11 +99,12 @@ fs::path Log::path_of(std::uint64_t claim, std::string_view kind) const {
 Log::Log(fs::path folder) : folder_(std::move(folder)) {
   int made = -1;
   while (made < 0) {
-    claim_ = std::max(claim_, highest_claim(folder_)) + 1;
+    claim_ = std::max(claim_, Listing(folder_).highest_claim) + 1;
     made = open(path_of(claim_, kClaim).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
     if (made < 0 && errno != EEXIST)
       throw std::system_error(errno, std::generic_category(), "cannot claim " + folder_.string());
   }
+  claimed_at_ = since_boot();
   close(made);
   sync_folder(folder_);
 }
@@ -105,7 +116,7 @@ void Log::read(const std::function<void(Bytes body)>& visit) const {
   std::optional<File> file;
   for (bool is_first = true;; is_first = false) {
     check_claim();
-    const std::set<std::uint64_t> before = std::exchange(logs, numbers_in(folder_, {kLog}));
+    const std::set<std::uint64_t> before = std::exchange(logs, Listing(folder_).logs);
     if (!is_first && logs == before) break;
     file.reset();
     if (logs.empty()) continue;
@@ -113,6 +124,14 @@ void Log::read(const std::function<void(Bytes body)>& visit) const {
       file.emplace(std::move(*opened));
   }
   if (logs.empty()) return;
+  std::error_code absent;
+  if (fs::file_size(path_of(*logs.rbegin(), kClaim), absent) == 1 &&
+      Listing(folder_).has_log_below(*logs.rbegin())) {
+    throw InputError(fmt::format(
+        "a backup has been unpacked beside the later log {}, and the program's own files may go with "
+        "either. Empty the folder and restore it again, or remove the logs with lower numbers",
+        path_of(*logs.rbegin(), kLog).string()));
+  }
   const auto damaged = [&](std::string_view cause) {
     return InputError(
         fmt::format("the log {} is damaged: {}", path_of(*logs.rbegin(), kLog).string(), cause));
@@ -140,9 +159,10 @@ void Log::check_claim() const {
         fmt::format("the log in {} {}. To go on from what is there now, start this program again",
                     folder_.string(), what));
   };
-  const bool is_there = fs::exists(folder_);
-  if (is_there && highest_claim(folder_) > claim_) refuse("has been claimed by another process");
-  bool is_own = is_there && fs::exists(path_of(claim_, kClaim));
+  if (!fs::exists(folder_)) refuse("has been restored or removed");
+  const Listing listing(folder_);
+  if (listing.highest_claim > claim_) refuse("has been claimed by another process");
+  bool is_own = fs::exists(path_of(claim_, kClaim)) && !(is_alone_ && listing.has_log_below(claim_));
   if (is_own && file_) {
     // Only this very log has this seal, and no backup of it has a seal that came later.
     const std::optional<File> named = open_if_there(path_of(claim_, kLog));
@@ -151,8 +171,19 @@ void Log::check_claim() const {
              std::ranges::equal(found, seal_for(salt_, seal_at_));
   }
   if (is_own) return;
-  refuse(is_there && highest_claim(folder_) > claim_ ? "has been claimed by another process"
-                                                     : "has been restored or removed");
+  refuse(Listing(folder_).highest_claim > claim_ ? "has been claimed by another process"
+                                                 : "has been restored or removed");
+}
+
+void Log::check_lease() {
+  const std::chrono::nanoseconds now = since_boot();
+  if (now < lease_end_) return;
+  check_claim();
+  lease_end_ = now + kLease;
+}
+
+void Log::outwait_leases() const {
+  if (claim_ > 1) std::this_thread::sleep_for(claimed_at_ + kLease - since_boot());
 }
 
 // It is synced with the next batch.
@@ -162,12 +193,10 @@ void Log::seal() {
   end_ += sizeof(FrameHead);
 }
 
-void Log::restart(Bytes first, Bytes second) {
+void Log::restart(Batch& batch) {
   check_claim();
   std::random_device random;
   const FileHead head{.salt = std::uint64_t{random()} << 32 | random()};
-  Batch batch;
-  batch.add(first, second);
   const Bytes bytes = batch.place(head.salt, sizeof head, 0);
   File file(path_of(claim_, kUnfinished), File::Mode::kReplace);
   file.write(0, bytes_of(head));
@@ -187,10 +216,23 @@ void Log::restart(Bytes first, Bytes second) {
   seal();
   first_end_ = end_;
   check_claim();
-  for (const std::uint64_t earlier : numbers_in(folder_, {kClaim, kLog, kUnfinished})) {
+  if (!is_alone_) remove_earlier();
+}
+
+void Log::remove_earlier() {
+  for (const std::uint64_t earlier : Listing(folder_).all) {
     if (earlier >= claim_) break;
-    for (const std::string_view kind : {kLog, kUnfinished, kClaim}) fs::remove(path_of(earlier, kind));
+    // In this order, since its claimant may be about to rename the first to the second.
+    for (const std::string_view kind : {kUnfinished, kLog, kClaim}) fs::remove(path_of(earlier, kind));
   }
+  sync_folder(folder_);
+  std::error_code error;
+  fs::resize_file(path_of(claim_, kClaim), 1, error);
+  if (error) {
+    check_claim();
+    throw fs::filesystem_error("cannot write the claim", path_of(claim_, kClaim), error);
+  }
+  is_alone_ = true;
 }
 
 void Log::append(Batch& batch) {

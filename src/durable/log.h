@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 
@@ -12,7 +13,8 @@ namespace ranpool::durable {
 ///
 /// A claimant makes `N.claim`, with a higher number than any there, before it reads the latest log. It writes
 /// only to `N.log`, and looks for a higher number after each sync. So whatever it calls synced, the next one
-/// reads, and no lock is held that a paused process could keep.
+/// reads, and no lock is held that a paused process could keep. `N.claim` gets a byte once all earlier logs
+/// are gone, so one that is there later has come from a backup.
 class Log {
  public:
   /// Makes it if need be. Throws InputError.
@@ -22,26 +24,37 @@ class Log {
   /// Claims the folder.
   explicit Log(std::filesystem::path folder);
 
-  /// Visits the bodies that earlier claimants have left. Throws InputError, with the file's name, if they are
-  /// damaged, or if `visit` throws Unreadable.
+  /// Visits the bodies that earlier claimants have left. A later claimant may find fewer or more, unless
+  /// `restart` has written them again. Throws InputError, with the file's name, if they are damaged, if
+  /// `visit` throws Unreadable, or if a backup has been unpacked beside them.
   void read(const std::function<void(Bytes body)>& visit) const;
   struct Unreadable : std::exception {};
 
   /// These return once it is synced, and throw ReplacedError if the claim is void. The first puts a new log,
-  /// of this one frame, in the place of all others.
-  void restart(Bytes first, Bytes second);
+  /// of these frames, in the place of all others.
+  void restart(Batch& batch);
   void append(Batch& batch);
   /// Throws ReplacedError if the claim is void.
   void check_claim() const;
+  /// The same, but it looks only once in kLease, and so is cheap enough for each record.
+  void check_lease();
+  /// Returns once each earlier claimant's `check_lease` would throw.
+  void outwait_leases() const;
   /// Since the last restart.
   std::uint64_t appended() const { return end_ - first_end_; }
 
  private:
+  static constexpr std::chrono::milliseconds kLease{5};
+
   std::filesystem::path path_of(std::uint64_t claim, std::string_view kind) const;
   void seal();
+  void remove_earlier();
 
   std::filesystem::path folder_;
   std::uint64_t claim_ = 0;
+  std::chrono::nanoseconds claimed_at_{};
+  std::chrono::nanoseconds lease_end_{};
+  bool is_alone_ = false;  ///< it has removed all earlier logs
   std::optional<history::File> file_;
   std::uint64_t salt_ = 0;
   std::uint64_t first_end_ = 0;

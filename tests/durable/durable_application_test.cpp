@@ -8,10 +8,12 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <latch>
 #include <numeric>
 #include <thread>
 
 #include "base/random.h"
+#include "durable/faulty_storage.h"
 #include "durable/frames.h"
 #include "support/temp_dir.h"
 
@@ -60,12 +62,18 @@ class Counter final : public Receiver {
   Seq restored = 0;
 };
 
-std::vector<upper::Entry> start(upper::Application& application, int site = 0) {
+std::vector<upper::Entry> read_ledger(upper::Application& application, int site = 0) {
   application.claim(site);
   while (true) {
     if (const auto entries = application.ledger(site)) return *entries;
     std::this_thread::yield();
   }
+}
+
+std::vector<upper::Entry> start(upper::Application& application, int site = 0) {
+  std::vector<upper::Entry> entries = read_ledger(application, site);
+  while (!application.resume(site)) std::this_thread::yield();
+  return entries;
 }
 
 void sync(upper::Application& application) {
@@ -425,6 +433,175 @@ TEST_F(Durable, ImportsCursorsOnceForEachSiteOfASharedFolder) {
     EXPECT_THAT(start(application, site),
                 testing::UnorderedElementsAreArray(upper::imported_ledger(7, site, of_site(site))));
     EXPECT_THAT(latest, testing::Field(&Counter::restored, 10 + site));
+  }
+}
+
+/// Notes the bytes of each record, and counts all calls.
+struct Listener final : Receiver {
+  void restore(Bytes /*saved*/) override { ++calls; }
+  void take(const Record& record) override {
+    ++calls;
+    blocks.emplace_back(record.block.bytes.begin(), record.block.bytes.end());
+    on_take();
+  }
+  Image checkpoint() override {
+    ++calls;
+    return {};
+  }
+  int calls = 0;
+  std::vector<Image> blocks;
+  std::function<void()> on_take = [] {};
+};
+
+TEST_F(Durable, GivesTheReceiverTheBytesThatWereNotTakenAtOnce) {
+  Listener listener;
+  DurableApplication application(folder, listener, {.take_at_once = [](const upper::Block& /*block*/) {}});
+  start(application);
+  const Image bytes = block_of(1);
+  application.deliver({.bytes = bytes}, entry_after(1), 0);
+  application.deliver_in_doubt({.bytes = bytes}, entry_after(2), 0);
+  application.recovered({.bytes = bytes}, {}, entry_after(3), 0);
+  application.finish();
+  EXPECT_THAT(listener.blocks, ElementsAre(Image{}, bytes, bytes));
+}
+
+TEST_F(Durable, CallsNoReceiverInAStartThatIsRefusedAndKeepsItsRecords) {
+  Life(folder).save(3);
+  Listener listener;
+  {
+    DurableApplication refused(folder, listener);
+    read_ledger(refused);
+    refused.note({1, 0, {7}}, 0);
+    sync(refused);
+    refused.finish();
+  }
+  EXPECT_EQ(listener.calls, 0);
+  Life next(folder);
+  EXPECT_EQ(next.counter.blocks, 3);
+  EXPECT_THAT(start(next.application, 1), ElementsAre(upper::Entry{1, 0, {7}}));
+}
+
+TEST_F(Durable, TakesARecordForTheWordToResume) {
+  Listener listener;
+  DurableApplication application(folder, listener);
+  read_ledger(application);
+  const Image bytes = block_of(0);
+  application.deliver({.bytes = bytes}, entry_after(1), 0);
+  application.finish();
+  EXPECT_THAT(listener.blocks, ElementsAre(bytes));
+}
+
+TEST_F(Durable, BeginsNoCallOnceASuccessorHasBeenRestored) {
+  std::latch is_taking(1);
+  std::latch is_replaced(1);
+  Listener listener;
+  listener.on_take = [&] {
+    if (listener.blocks.size() > 1) return;
+    is_taking.count_down();
+    is_replaced.wait();
+  };
+  DurableApplication old(folder, listener);
+  start(old);
+  for (Seq seq = 0; seq < 5; ++seq) {
+    const Image bytes = block_of(seq);
+    old.deliver({.seq = seq, .bytes = bytes}, entry_after(seq + 1), 0);
+  }
+  old.unsynced(0);
+  is_taking.wait();
+  const int calls = listener.calls;
+  EXPECT_EQ(Life(folder).next, 5);
+  is_replaced.count_down();
+  EXPECT_THROW(old.finish(), ReplacedError);
+  EXPECT_EQ(listener.calls, calls);
+}
+
+TEST_F(Durable, ReplaysNothingThatItHasReadAfterALaterClaim) {
+  Life(folder).save(2);
+  std::atomic<int> reads = 0;
+  std::latch is_reading(1);
+  std::latch is_replaced(1);
+  const FaultyStorage storage([&](FaultyStorage::Call call, const fs::path& /*file*/) {
+    if (call != FaultyStorage::Call::kRead || reads++ > 0) return 0;
+    is_reading.count_down();
+    is_replaced.wait();
+    return 0;
+  });
+  Listener listener;
+  DurableApplication late(folder, listener);
+  late.claim(0);
+  late.resume(0);
+  is_reading.wait();
+  Life(folder).save(1);
+  is_replaced.count_down();
+  EXPECT_THROW(late.finish(), ReplacedError);
+  EXPECT_EQ(listener.calls, 0);
+}
+
+TEST_F(Durable, WorksWhereAFolderCannotBeSynced) {
+  const FaultyStorage storage(
+      [](FaultyStorage::Call /*call*/, const fs::path& file) { return is_directory(file) ? EINVAL : 0; });
+  Life(folder).save(2);
+  EXPECT_EQ(Life(folder).next, 2);
+}
+
+TEST_F(Durable, LosesOnlyTheSiteWhoseFileASuccessorHasMadeStale) {
+  std::atomic<bool> is_armed = false;
+  std::latch is_syncing(1);
+  std::latch is_replaced(1);
+  const FaultyStorage storage([&](FaultyStorage::Call call, const fs::path& /*file*/) {
+    if (call != FaultyStorage::Call::kSync || !is_armed.exchange(false)) return 0;
+    is_syncing.count_down();
+    is_replaced.wait();
+    return ESTALE;
+  });
+  const Receivers counters = [](int /*site*/) { return std::make_unique<Counter>(); };
+  DurableApplication first(folder, counters);
+  DurableApplication second(folder, counters);
+  start(first);
+  is_armed = true;
+  first.note(entry_after(0), 0);
+  first.unsynced(0);
+  is_syncing.wait();
+  start(second);
+  is_replaced.count_down();
+  sync(first);
+  EXPECT_TRUE(first.has_lost(0));
+}
+
+TEST_F(Durable, RefusesABackupThatIsUnpackedBesideALaterLog) {
+  const fs::path backup = temporary.path() / "backup";
+  Life(folder).save(1);
+  fs::copy(folder, backup);
+  Life running(folder);
+  running.save(2);
+  fs::copy(backup, folder);
+  EXPECT_THAT([&] { running.save(1); }, ThrowsMessage<ReplacedError>(HasSubstr("restored")));
+  for (int starts = 0; starts < 2; ++starts)
+    EXPECT_THAT([&] { const Life life(folder); }, ThrowsMessage<InputError>(HasSubstr("unpacked beside")));
+  fs::remove(folder / "1.log");
+  EXPECT_EQ(Life(folder).next, 3);
+}
+
+TEST_F(Durable, TakesTheLaterOfTwoLogsThatACrashHasLeft) {
+  Life(folder).save(1);
+  const Image first = read();
+  Life(folder).save(1);
+  write(folder / "1.log", first);
+  write(folder / "2.claim", {});
+  EXPECT_EQ(Life(folder).next, 2);
+}
+
+TEST_F(Durable, StartsOnNoImportThatWasCutOffUntilItIsRepeated) {
+  const Network network{.sites = 2, .carriers_per_site = 1, .users_per_carrier = 2, .epoch = 7};
+  const std::vector<upper::StoredCursor> cursors{{0, 4}, {2, 9}};
+  const auto failing = [](int site) { return site == 0 ? Image{} : throw std::runtime_error("cut off"); };
+  EXPECT_THROW(DurableApplication::import_shared(folder, network, cursors, failing), std::runtime_error);
+  DurableApplication application(folder, [](int /*site*/) { return std::make_unique<Counter>(); });
+  EXPECT_THAT([&] { start(application, 1); }, ThrowsMessage<InputError>(HasSubstr("repeat it")));
+  DurableApplication::import_shared(folder, network, cursors, [](int /*site*/) { return Image{}; });
+  for (const int site : {0, 1}) {
+    EXPECT_THAT(start(application, site), testing::UnorderedElementsAreArray(upper::imported_ledger(
+                                              7, site, std::span(cursors).subspan(site, 1))));
   }
 }
 

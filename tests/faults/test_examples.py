@@ -47,6 +47,35 @@ class Examples(FaultTest):
         pool.start(pool.upper)
         self.expect_whole_copy(pool)
 
+    def test_receiver_is_not_rolled_back_by_a_start_without_its_log(self) -> None:
+        pool = self.begin_to_copy()
+        pool.stop(pool.upper)
+        before = COPY.read_bytes()
+        LOG.rename("unmounted")
+        pool.upper.may_exit = True
+        pool.start(pool.upper)
+        pool.expect("it stops", lambda: not pool.upper.is_running)
+        self.assertEqual(pool.upper.reap(), 4)
+        self.assertEqual(pool.upper.log().count("starting at byte"), 1)
+        self.assertEqual(COPY.read_bytes(), before)
+        shutil.rmtree(LOG)
+        Path("unmounted").rename(LOG)
+        pool.start(pool.upper)
+        self.expect_whole_copy(pool)
+
+    def test_receiver_does_not_pad_a_file_that_is_shorter_than_its_log_says(self) -> None:
+        pool = self.begin_to_copy()
+        pool.stop(pool.upper)
+        # Each start makes a checkpoint.
+        self.assertFalse(pool.start_adopting())
+        pool.stop(pool.upper)
+        COPY.write_bytes(b"")
+        pool.upper.may_exit = True
+        pool.start(pool.upper)
+        pool.until("it stops or writes", lambda: not pool.upper.is_running or COPY.stat().st_size)
+        self.assertEqual(pool.upper.status, 2)
+        self.assertIn("shorter than its records say", pool.upper.log())
+
     def test_receivers_checkpoint_of_release_060_is_imported_once(self) -> None:
         pool = self.use(Pool(one_host=True))
         shutil.copytree(pool.site.keys, pool.folder / "node-keys", dirs_exist_ok=True)

@@ -51,6 +51,7 @@ std::vector<std::uint8_t> log_of(Bytes input) {
 std::vector<upper::Entry> start_in(const fs::path& folder, Reader& reader) {
   DurableApplication application(folder, reader);
   application.claim(0);
+  application.resume(0);
   application.finish();
   return application.ledger(0).value();
 }
