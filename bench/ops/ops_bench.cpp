@@ -15,7 +15,7 @@ void replay_check(benchmark::State& state) {
     datagram.envelope.from = NodeId::site(site);
     datagram.envelope.sent += micros(1);
     datagram.arrived = datagram.envelope.sent + micros(80);
-    benchmark::DoNotOptimize(senders.admit(datagram));
+    benchmark::DoNotOptimize(senders.judge(datagram, datagram.arrived));
   }
 }
 BENCHMARK(replay_check)->Arg(240)->Arg(10'000);

@@ -90,12 +90,15 @@ Attendant::Attendant(const Process& process)
   process_.network.counters = &process.memory.counters(process.nodes.front());
   for (const NodeId node : process.nodes)
     process_.network.all_counters.push_back(&process.memory.counters(node));
+  process_.network.senders = &process.senders;
   network_.emplace(process_.network);
   watching_.emplace([this](bool /*last*/) { keep_watch(); });
   saving_.emplace([this](bool last) { look_after(last); });
   publish_keys();
   reading_keys_.emplace([this](bool last) {
     if (last) return;
+    for (const NodeId node : process_.nodes)
+      process_.keys.note_heard(node, process_.memory.counters(node).get(node::Counter::fresh_datagrams));
     process_.keys.look(process_.news);
     publish_keys();
   });
@@ -244,14 +247,21 @@ bool Attendant::remember(const Dealing& dealing) {
 }
 
 void Attendant::learn_dealing() {
-  const node::Counters& counters = process_.memory.counters(process_.nodes.front());
-  if (resolved_.unresolved.empty() || counters.get(node::Counter::mismatched_datagrams) == 0) return;
-  const node::Mismatch last = counters.last_mismatch();
-  // No site's key may stop another node.
-  if (last.sender.kind() == NodeKind::kSite ||
-      std::exchange(fingerprint_tried_, last.fingerprint) == last.fingerprint)
+  if (resolved_.unresolved.empty()) return;
+  // No site's key may stop another node. It can speak to its own site in a server's name, so a process of
+  // several sites needs the word of two.
+  std::map<std::uint32_t, std::size_t> hearers;
+  for (const NodeId node : process_.nodes) {
+    const node::Counters& counters = process_.memory.counters(node);
+    const node::Mismatch last = counters.last_mismatch();
+    if (counters.get(node::Counter::mismatched_datagrams) != 0 && last.sender.kind() != NodeKind::kSite)
+      ++hearers[last.fingerprint];
+  }
+  const auto most = std::ranges::max_element(hearers, {}, [](const auto& entry) { return entry.second; });
+  if (most == hearers.end() || most->second < std::min<std::size_t>(process_.nodes.size(), 2) ||
+      std::exchange(fingerprint_tried_, most->first) == most->first)
     return;
-  const auto dealing = dealing_behind(last.fingerprint, process_.deployment.settings, resolved_);
+  const auto dealing = dealing_behind(most->first, process_.deployment.settings, resolved_);
   if (dealing && remember(*dealing)) has_misplaced_servers_ = true;
 }
 

@@ -31,7 +31,7 @@ class Attendant {
     const config::Deployment& deployment;
     const live::AddressBook& book;
     const NodeMemory& memory;
-    const live::Senders& senders;
+    live::Senders& senders;
     const std::vector<NodeId>& nodes;
     const std::vector<live::Socket>& sockets;
     const NodeOptions& options;

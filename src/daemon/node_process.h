@@ -60,7 +60,7 @@ class NodeProcess {
   std::vector<NodeId> nodes_;
   std::vector<int> cpus_;
   std::deque<history::RingRecorder> recorders_;
-  live::Senders senders_;
+  live::Senders senders_{nodes_};
   node::KnownMap known_map_{never_joined(book_)};
   node::Turns turns_;
   live::News news_;

@@ -10,6 +10,7 @@ HostedNode::HostedNode(NodeSetup setup, const Environment& environment, Outbox& 
                        std::function<Nanos()> overhead_time)
     : setup_(std::move(setup)),
       boot_(environment.nonces->boot()),
+      fingerprint_(environment.fingerprint),
       life_(setup_.life),
       prefault_(environment.polls()),
       overhead_time_(std::move(overhead_time)),
@@ -64,14 +65,30 @@ void HostedNode::advance(Nanos time, Nanos limit) {
 }
 
 void HostedNode::hand_in(node::Datagram datagram) {
-  if (!datagram.envelope.is_for(setup_.id)) return setup_.counters->add(Counter::rejected_datagrams);
-  if (setup_.senders != nullptr && !setup_.senders->admit(datagram)) {
-    return setup_.counters->add(Counter::replayed_datagrams);
-  }
+  using Age = Senders::Age;
+  node::Envelope& envelope = datagram.envelope;
+  if (!envelope.is_for(setup_.id)) return setup_.counters->add(Counter::rejected_datagrams);
+  const Nanos arrived = own_arrival(datagram.arrived);
+  const Age age = has_other_settings(envelope) ? Age::kUnproven
+                  : setup_.senders != nullptr  ? setup_.senders->judge(datagram, arrived)
+                                               : Age::kFresh;
+  if (age == Age::kReplay) return setup_.counters->add(Counter::replayed_datagrams);
   setup_.counters->add(Counter::datagrams_in);
+  envelope.is_fresh = age == Age::kFresh;
+  if (envelope.is_fresh) setup_.counters->add(Counter::fresh_datagrams);
   owed_since_ = std::min(owed_since_, datagram.arrived);
-  datagram.arrived = own_arrival(datagram.arrived);
+  datagram.arrived = arrived;
   node_->on_datagram(datagram, now_);
+}
+
+void HostedNode::reject(Bytes datagram) {
+  setup_.counters->add(Counter::rejected_datagrams);
+  // A node with another epoch has other keys, so only its unproven fingerprint can say what is wrong. Damage
+  // does not give the same one twice in a row.
+  const std::optional<node::Envelope> envelope = node::read_envelope(datagram);
+  if (envelope && envelope->fingerprint != 0 && has_other_settings(*envelope) && setup_.senders != nullptr &&
+      std::exchange(last_claim_, envelope->fingerprint) == envelope->fingerprint)
+    setup_.senders->note_claim(last_claim_);
 }
 
 // A clock that stands still is further ahead than it is set to be, and the history takes out all of that.

@@ -69,7 +69,10 @@ class HostedNode final : public node::Host {
   /// What arrived after this time may not have been handed in.
   void set_read_until(Nanos time) { read_until_ = time; }
   void add_readers_time(Nanos spent) { readers_time_ += spent; }
+  /// The gate for a datagram that has passed its keyed check. It drops replays, and marks what is fresh.
   void hand_in(node::Datagram datagram);
+  /// Counts one that has not, or that is for no node of this process.
+  void reject(Bytes datagram);
   void hand_back(node::Job& job) { node_->on_job_done(job, now_); }
   /// Calls Node::on_time.
   void end_turn();
@@ -118,11 +121,16 @@ class HostedNode final : public node::Host {
  private:
   node::AirClock& clock() const { return setup_.clock != nullptr ? *setup_.clock : first_->own_clock_; }
   Nanos own_arrival(Nanos arrived) const;
+  bool has_other_settings(const node::Envelope& envelope) const {
+    return fingerprint_ && envelope.fingerprint != *fingerprint_;
+  }
   void undo_slew(Nanos time);
   void before_sending(Bytes datagram) const;
 
   NodeSetup setup_;
   Boot boot_;
+  std::optional<std::uint32_t> fingerprint_;
+  std::uint32_t last_claim_ = 0;
   node::AirClock own_clock_;
   Nanos steady_lead_ = 0;
   alignas(64) std::atomic<Life> life_;

@@ -7,8 +7,8 @@
 namespace ranpool::live {
 namespace {
 
-// One eCPRI message after the envelope: its kind, the faults that its sender sees, the round, that round's
-// number of parts, and the settings or padding.
+// One eCPRI message after the envelope: its kind, the faults that its sender sees, a spare byte, the
+// round's number of parts, and the settings or padding.
 constexpr std::uint8_t kRevision = 0x10;
 constexpr std::uint8_t kProbeType = 0xFD;
 constexpr std::size_t kHeaderBytes = 4;
@@ -17,6 +17,9 @@ constexpr std::size_t kSmallBytes = node::kEnvelopeBytes + kHeaderBytes + kField
 // Well below the least fronthaul.mtu.
 constexpr std::size_t kPartBytes = 1024;
 constexpr std::size_t kLongestBurst = 4096;
+// A round leaves all at once.
+constexpr WallNanos kLongestRound = kWallSecond;
+constexpr std::size_t kMostStarts = 64;
 
 std::size_t parts_of(std::size_t full_bytes) { return (full_bytes + kPartBytes - 1) / kPartBytes; }
 
@@ -51,7 +54,7 @@ std::span<const Received> PathProbe::receive() {
   if (std::ranges::none_of(burst, looks_like_probe)) return burst;
   rest_.clear();
   for (const Received& one : burst) {
-    if (!looks_like_probe(one) || !take(one.datagram)) rest_.push_back(one);
+    if (!looks_like_probe(one) || !take(one)) rest_.push_back(one);
   }
   return rest_;
 }
@@ -61,8 +64,10 @@ void PathProbe::send_round() {
   const std::size_t index = (rounds_++ / kRounds + options_.self.index()) % count_;
   const NodeId peer = peers_[index].id;
   const bool to_server = peer.kind() == NodeKind::kServer;
-  const node::Envelope envelope{
-      .from = options_.self, .to = peer, .shard = to_server ? options_.server_queue : std::uint8_t{0}};
+  const node::Envelope envelope{.from = options_.self,
+                                .to = peer,
+                                .sent = rounds_,
+                                .shard = to_server ? options_.server_queue : std::uint8_t{0}};
   const std::uint8_t faults = peers_[index].faults();
   auto next_bytes = [rest = MutableBytes(memory_)](std::size_t size) mutable {
     return std::exchange(rest, rest.subspan(size)).first(size);
@@ -88,8 +93,8 @@ void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8
   node::write_envelope(envelope, memory);
   const auto payload = static_cast<std::uint16_t>(node::messages_of(memory).size() - kHeaderBytes);
   WireWriter writer(&memory[node::kEnvelopeBytes]);
-  writer.put(kRevision, kProbeType, payload, static_cast<std::uint8_t>(kind), faults,
-             static_cast<std::uint8_t>(rounds_), static_cast<std::uint8_t>(parts_of(options_.full_bytes)));
+  writer.put(kRevision, kProbeType, payload, static_cast<std::uint8_t>(kind), faults, std::uint8_t{0},
+             static_cast<std::uint8_t>(parts_of(options_.full_bytes)));
   if (kind == Kind::kLast) std::ranges::copy(settings_, writer.at());
   if (!sealer_.seal(memory)) return;
   port_->send(envelope, memory);
@@ -104,17 +109,33 @@ PathProbe::Peer* PathProbe::find(NodeId id) {
   return &peers_[count_++];
 }
 
-bool PathProbe::take(Bytes datagram) {
+bool PathProbe::is_fresh(Peer& peer, const node::Envelope& envelope, WallNanos arrived) {
+  auto start = std::ranges::find(peer.starts, envelope.boot, &Start::boot);
+  if (start == peer.starts.end()) {
+    if (peer.starts.size() == kMostStarts) peer.starts.erase(peer.starts.begin());
+    start = peer.starts.insert(peer.starts.end(), {envelope.boot});
+  }
+  if (envelope.sent > start->round) {
+    *start = {envelope.boot, envelope.sent, arrived};
+    peer.parts = 0;
+    peer.is_judged = false;
+  }
+  const bool is_replay = arrived > start->arrived + kLongestRound || envelope.sent < start->round - kRounds;
+  if (is_replay) counters_->add_shared(node::Counter::replayed_datagrams, 1);
+  return !is_replay && envelope.sent == start->round;
+}
+
+bool PathProbe::take(const Received& received) {
+  const Bytes datagram = received.datagram;
   const std::optional<node::Envelope> envelope = sealer_.open(datagram);
   if (!envelope) return false;
   Peer* found = envelope->to == options_.self ? find(envelope->from) : nullptr;
-  if (found == nullptr) return true;
+  if (found == nullptr || !is_fresh(*found, *envelope, received.arrived)) return true;
   Peer& peer = *found;
   const Bytes payload = node::messages_of(datagram).subspan(kHeaderBytes);
   ++heard_;
   peer.heard_in = rounds_.load();
   peer.told = payload[1];
-  if (std::exchange(peer.round, payload[2]) != payload[2]) peer.parts = 0;
   switch (static_cast<Kind>(payload[0])) {
     case Kind::kFull:
       peer.since_full = peer.congested = 0;
@@ -126,7 +147,8 @@ bool PathProbe::take(Bytes datagram) {
       peer.parts = std::min(peer.parts + 1, int{payload[3]});
       break;
     case Kind::kLast:
-      judge(envelope->from, peer, std::exchange(peer.parts, 0) == payload[3]);
+      if (std::exchange(peer.is_judged, true)) break;
+      judge(envelope->from, peer, peer.parts == payload[3]);
       compare_settings(envelope->from, payload.subspan(kFieldBytes));
       break;
   }

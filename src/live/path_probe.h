@@ -19,6 +19,8 @@ namespace ranpool::live {
 /// answered, and the node sees none of it.
 ///
 /// The last probe has the sender's settings, of which other datagrams have only a fingerprint.
+///
+/// A probe is dated by its round, so that a copy which comes much later is known for a replay.
 class PathProbe final : public Port {
  public:
   /// So many rounds in a row must show a fault.
@@ -71,6 +73,12 @@ class PathProbe final : public Port {
 
  private:
   enum class Kind : std::uint8_t { kLast, kFull, kGroup, kPart };
+  /// One start of a peer.
+  struct Start {
+    Boot boot = 0;
+    std::int64_t round = 0;  ///< its newest
+    WallNanos arrived = 0;   ///< the first of that round
+  };
   struct Peer {
     NodeId id;
     /// Rounds without the full probe, in which all parts came, and in which they did not.
@@ -81,8 +89,10 @@ class PathProbe final : public Port {
     /// By our own count of rounds, which stands still while we do.
     std::atomic<std::int64_t> heard_in = 0;
 
-    std::uint8_t round = 0;
-    int parts = 0;  ///< of that round
+    // Of its newest round.
+    int parts = 0;
+    bool is_judged = false;
+    std::vector<Start> starts;  ///< oldest first
 
     std::uint8_t faults() const {
       return (since_full >= kRounds ? kNarrow : 0) | (since_group >= kRounds ? kNoMulticast : 0) |
@@ -95,7 +105,9 @@ class PathProbe final : public Port {
   void send_round();
   void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory);
   /// False if it is no probe.
-  bool take(Bytes datagram);
+  bool take(const Received& received);
+  /// Whether it is of the round that its sender is in.
+  bool is_fresh(Peer& peer, const node::Envelope& envelope, WallNanos arrived);
   void judge(NodeId from, Peer& peer, bool has_all_parts) const;
   void compare_settings(NodeId from, Bytes theirs);
 

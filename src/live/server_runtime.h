@@ -8,7 +8,6 @@
 
 #include "history/part_recorder.h"
 #include "live/hosted_node.h"
-#include "live/unopened.h"
 #include "node/part_counters.h"
 #include "node/scheduler.h"
 
@@ -54,7 +53,6 @@ class ServerRuntime {
     Port& port;
     std::vector<Reader> readers;
     node::Sealer sealer;
-    Unopened unopened;
     Outbox outbox;
     node::PartCounters counters;
     history::PartRecorder history;

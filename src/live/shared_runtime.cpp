@@ -58,8 +58,7 @@ void SharedRuntime::receive() {
     if (burst.empty() && !port_->has_more()) return;
     const Nanos now = timebase_.now();
     for (const Received& received : burst) {
-      if (!hand_in(received, now))
-        unopened_.count(received.datagram, *environment_, nodes_.front().counters());
+      if (!hand_in(received, now)) nodes_.front().reject(received.datagram);
     }
     if (!port_->has_more() && timebase_.now() - now < kGatherTime) return;
   }

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "live/hosted_node.h"
-#include "live/unopened.h"
 
 namespace ranpool::live {
 
@@ -30,7 +29,6 @@ class SharedRuntime {
   Port* port_;
   Timebase timebase_;
   node::Sealer sealer_;
-  Unopened unopened_;
   Outbox outbox_;
   std::deque<HostedNode> nodes_;
   std::vector<std::pair<NodeId, std::size_t>> by_id_;  ///< sorted

@@ -22,6 +22,11 @@ struct Envelope {
   std::uint8_t shard = 0;  ///< which of a server's queues it goes to, at either receiver
   Boot boot = 0;
 
+  // What the receiver has found out. Neither is on the wire.
+  std::uint16_t keying = 0;  ///< as in HeldKeys::Pair
+  /// It cannot be a copy of one that has come before. Only such a datagram shows that its sender is there.
+  bool is_fresh = true;
+
   bool is_for(NodeId node) const { return to == node || also_to == node; }
   bool is_for_two_servers() const {
     return to.kind() == NodeKind::kServer && also_to.kind() == NodeKind::kServer && to != also_to;

@@ -12,7 +12,12 @@ void HeldKeys::replace(const Keyring& used, const Keyring& also_accepted) {
   if (!used.sites.empty()) table.sites.resize(used.sites.rbegin()->first + 1);
   for (const auto& [site, key] : used.sites) {
     const auto other = also_accepted.sites.find(site);
-    table.sites[site] = {kept(key), other != also_accepted.sites.end() ? kept(other->second) : nullptr};
+    const Pair was = shared_->tables.empty() ? Pair{} : of_site(site);
+    Pair& now = table.sites[site];
+    now = {kept(key), other != also_accepted.sites.end() ? kept(other->second) : nullptr, was.keying};
+    const bool overlaps =
+        now.used == was.used || now.used == was.also_accepted || now.also_accepted == was.used;
+    if (was.used != nullptr && !overlaps) ++now.keying;
   }
   shared_->newest.store(&shared_->tables.emplace_back(std::move(table)), std::memory_order_release);
 }

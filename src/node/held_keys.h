@@ -18,6 +18,9 @@ class HeldKeys {
   struct Pair {
     const Key* used = nullptr;
     const Key* also_accepted = nullptr;
+    /// Rises when a site's keys are replaced outright, as by a revocation. What was said under the earlier
+    /// ones then binds nobody.
+    std::uint16_t keying = 0;
   };
 
   HeldKeys(const Keyring& used = {});  // NOLINT(google-explicit-constructor): most keys never change
@@ -37,7 +40,7 @@ class HeldKeys {
     std::vector<Pair> sites;
     std::size_t site_count = 0;  ///< of those that have a key
   };
-  /// Nothing is freed, since a reader may have been paused anywhere. A rotation leaves about 110 bytes a
+  /// Nothing is freed, since a reader may have been paused anywhere. A rotation leaves about 130 bytes a
   /// site.
   struct Shared {
     std::atomic<const Table*> newest = nullptr;

@@ -67,7 +67,10 @@ class KnownMap {
   /// Another folder has taken that one's place, by the map or by the word of a peer that has read it.
   void retire(NodeId node, FolderId folder) {
     const std::scoped_lock lock(lock_);
-    if (std::ranges::count(retired_[node], folder) == 0) retired_[node].push_back(folder);
+    std::vector<FolderId>& folders = retired_[node];
+    if (std::ranges::count(folders, folder) != 0) return;
+    if (folders.size() == kMostRetired) folders.erase(folders.begin());
+    folders.push_back(folder);
   }
   std::vector<FolderId> retired_of(NodeId node) const {
     const std::scoped_lock lock(lock_);
@@ -84,6 +87,9 @@ class KnownMap {
   }
 
  private:
+  /// Of one node, since a site can name folders without end. It is more than the map keeps.
+  static constexpr std::size_t kMostRetired = 64;
+
   mutable std::mutex lock_;
   Members members_;
   std::map<NodeId, std::vector<FolderId>> retired_;

@@ -99,7 +99,8 @@ bool Sealer::seal(MutableBytes datagram) {
 }
 
 bool Sealer::is_sealed_with_either(HeldKeys::Pair keys, const Envelope& envelope, Bytes datagram) {
-  auto [first, second] = keys;
+  const Key* first = keys.used;
+  const Key* second = keys.also_accepted;
   if (uses_other_key_[envelope.from.raw()]) std::swap(first, second);
   if (is_sealed_with(first, envelope, datagram)) return true;
   if (!is_sealed_with(second, envelope, datagram)) return false;
@@ -114,7 +115,11 @@ std::optional<Envelope> Sealer::open(Bytes datagram) {
   const bool is_genuine = envelope && keys.used != nullptr &&
                           (keys.also_accepted == nullptr ? is_sealed_with(keys.used, *envelope, datagram)
                                                          : is_sealed_with_either(keys, *envelope, datagram));
-  if (!is_genuine) envelope.reset();
+  if (is_genuine) {
+    envelope->keying = keys.keying;
+  } else {
+    envelope.reset();
+  }
   return envelope;
 }
 

@@ -35,7 +35,7 @@ Health::Health(std::vector<Watched> nodes, double time_scale)
     : nodes_(std::move(nodes)),
       patience_(std::max(kPatience, static_cast<int>(kLongestRest * time_scale))),
       longest_silence_(std::max(kLongestSilence, static_cast<int>(kLongestRest * time_scale))),
-      received_before_(nodes_.front().counters->get(Counter::datagrams_in)),
+      received_before_(nodes_.front().counters->get(Counter::fresh_datagrams)),
       sent_before_(nodes_.front().counters->get(Counter::datagrams_out)) {}
 
 void Health::look(Nanos last_act) {
@@ -62,7 +62,7 @@ std::string Health::why_unready() const {
   const Watched& first = nodes_.front();
   if (is_stopping_) return line(first, "it is stopping");
   std::string causes = why_unhealthy();
-  if (first.counters->get(Counter::datagrams_in) == received_before_ ||
+  if (first.counters->get(Counter::fresh_datagrams) == received_before_ ||
       first.counters->get(Counter::datagrams_out) == sent_before_)
     causes += line(first, "it has not talked with another node yet");
   // A site and its upper node hear each other whatever becomes of the servers.

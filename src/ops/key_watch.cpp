@@ -65,7 +65,7 @@ bool KeyWatch::take_if_newer(Source& source) const {
   if (found == source.taken) return false;
   // Another bare key is for the next start of the whole pool. The same version mends a copy of the wrong
   // file.
-  if (found.version == 0 || found.version < source.taken.version) {
+  if (!source.is_unproven && (found.version == 0 || found.version < source.taken.version)) {
     throw InputError(fmt::format("{}: its version, {}, is no later. A restart would take it all the same",
                                  file.string(), found.version));
   }
@@ -73,7 +73,16 @@ bool KeyWatch::take_if_newer(Source& source) const {
   try_to_sync(options_.folder);
   const std::scoped_lock lock(mutex_);
   source.taken = std::move(found);
+  source.heard.reset();
   return true;
+}
+
+void KeyWatch::note_heard(NodeId node, std::int64_t datagrams) {
+  for (Source& source : sources_) {
+    if (source.node != node || node.kind() != NodeKind::kSite) continue;
+    source.is_unproven = datagrams == source.heard;
+    if (!source.heard) source.heard = datagrams;
+  }
 }
 
 void KeyWatch::look(live::News& news) {

@@ -30,6 +30,9 @@ class KeyWatch {
   /// Reads the files again, and takes those that are whole and not older. It tells of each change,
   /// and once of each refusal. It may wait for the disk.
   void look(live::News& news);
+  /// Before each look, with the node's count of fresh datagrams. Until a site has heard the pool under the
+  /// file that it has, that may be another site's, and its version says nothing.
+  void note_heard(NodeId node, std::int64_t datagrams);
   /// The pool now has so many sites. Another thread than that of `look` may say so, and waits for no disk.
   void cover(int site_count);
 
@@ -38,6 +41,8 @@ class KeyWatch {
     NodeId node;
     KeyFile taken;
     std::string refusal = {};
+    std::optional<std::int64_t> heard = {};  ///< as first noted under this file
+    bool is_unproven = false;
   };
 
   KeyFile read(NodeId node) const;

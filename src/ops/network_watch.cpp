@@ -37,7 +37,7 @@ std::string ends_of(const std::vector<PathProbe::Path>& paths, PathProbe::Fault 
 NetworkWatch::NetworkWatch(Subject subject)
     : subject_(std::move(subject)),
       card_(subject_.card != nullptr ? subject_.card->read() : std::nullopt),
-      heard_(total(Counter::datagrams_in)),
+      heard_(total(Counter::fresh_datagrams)),
       unusable_(total(Counter::rejected_datagrams) + total(Counter::other_vlan_frames)) {
   for (const Counter gauge :
        {Counter::link_down, Counter::narrow_paths, Counter::multicast_gaps, Counter::hears_nobody})
@@ -52,6 +52,7 @@ std::vector<Notice> NetworkWatch::look(bool running) {
     look_at_paths();
     look_at_strangers();
   }
+  if (subject_.senders != nullptr) look_at_claims();
   listen(running);
   return std::exchange(notices_, {});
 }
@@ -144,9 +145,20 @@ void NetworkWatch::look_at_strangers() {
   tell(err, fmt::format("{} has other settings: {}", stranger->peer.name(), text));
 }
 
+// It names no sender, since anybody can write any name.
+void NetworkWatch::look_at_claims() {
+  const std::uint32_t fingerprint = subject_.senders->take_claim();
+  looks_until_claim_ = std::max(looks_until_claim_ - 1, 0);
+  if (fingerprint == 0 || looks_until_claim_ > 0) return;
+  looks_until_claim_ = Notices::kLongestWait;
+  tell(spdlog::level::warn,
+       "datagrams under another key claim to be from a node with other settings. If that is true, " +
+           protocol::explain_fingerprint(*subject_.settings, fingerprint));
+}
+
 void NetworkWatch::listen(bool running) {
   const std::int64_t heard =
-      total(Counter::datagrams_in) + (subject_.probe != nullptr ? subject_.probe->probes_heard() : 0);
+      total(Counter::fresh_datagrams) + (subject_.probe != nullptr ? subject_.probe->probes_heard() : 0);
   if (std::exchange(heard_, heard) != heard) {
     silent_looks_ = 0;
     unusable_ = total(Counter::rejected_datagrams) + total(Counter::other_vlan_frames);

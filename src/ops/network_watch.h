@@ -4,6 +4,7 @@
 
 #include "live/card.h"
 #include "live/path_probe.h"
+#include "live/senders.h"
 #include "ops/notices.h"
 
 namespace ranpool::ops {
@@ -25,6 +26,7 @@ class NetworkWatch {
     std::span<live::Socket> group_sockets = {};
     live::Card* card = nullptr;
     live::PathProbe* probe = nullptr;
+    live::Senders* senders = nullptr;
     const protocol::Settings* settings = nullptr;
     int vlan = 0;
     bool is_dpdk = false;
@@ -42,6 +44,7 @@ class NetworkWatch {
   void look_at_paths();
   void tell_of_paths(live::PathProbe::Fault fault, const std::string& ends);
   void look_at_strangers();
+  void look_at_claims();
   void listen(bool running);
   std::string causes_of_silence() const;
   std::int64_t total(node::Counter counter) const;
@@ -60,6 +63,7 @@ class NetworkWatch {
   int silent_looks_ = 0;
   std::map<live::PathProbe::Fault, std::size_t> paths_told_;
   std::map<NodeId, std::string> differences_told_;
+  int looks_until_claim_ = 0;
   int looks_since_paths_ = kPatience;
 };
 

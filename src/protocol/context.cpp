@@ -56,7 +56,13 @@ bool Context::accepts(const node::Datagram& datagram) {
   if (may_be_behind() && datagram.envelope.fingerprint == fingerprint &&
       !has_node(settings, datagram.envelope.from))
     return false;
-  counters.add_mismatch({datagram.envelope.from, datagram.envelope.fingerprint});
+  const NodeId from = datagram.envelope.from;
+  // Its node has since started with this pool's settings, and it may be a recording.
+  if (incarnations.knows(from) && datagram.envelope.life < incarnations.life_of(from)) {
+    count(node::Counter::replayed_datagrams);
+  } else {
+    counters.add_mismatch({from, datagram.envelope.fingerprint});
+  }
   return false;
 }
 

@@ -42,8 +42,13 @@ void Incarnations::grow(const Settings& settings, NodeId self) {
 bool Incarnations::is_current(Context& context, const node::Datagram& datagram) {
   const node::Envelope& envelope = datagram.envelope;
   const NodeId from = envelope.from;
-  if (from.index() >= std::ssize(known_[static_cast<std::size_t>(from.kind())])) return false;
+  if (!knows(from)) return false;
   Known& known = of(from);
+  if (envelope.keying != known.keying) [[unlikely]] {
+    if (envelope.keying < known.keying) return false;
+    // A revoked key may have claimed the highest life that there is.
+    known = {.round = known.round + 1, .keying = envelope.keying};
+  }
   const auto on_alive = [&](const Alive& alive) {
     if (context.self.kind() == NodeKind::kSite && alive.asker == context.boot && alive.round == known.round)
       adopt(envelope);
@@ -98,7 +103,11 @@ void Incarnations::on_superseded(Context& context, const node::Envelope& from, c
     context.host.known_map().retire(context.self, said.retired);
   if (!is_from_site && (said.latest_life < context.host.life() || said.latest_life + 1 == 0)) return;
   if (context.self.kind() == NodeKind::kUpper && std::ranges::count(beaten_, said.latest_boot) == 0) {
-    rival_ = of(from.from).follows = said.latest_boot;
+    Known& teller = of(from.from);
+    if (is_from_site && teller.follows != said.latest_boot &&
+        !teller.rivals.take(context.settings, context.steady(context.now)))
+      return;
+    rival_ = teller.follows = said.latest_boot;
   } else if (is_from_site) {
     answer_alone(context, from, Alive{from.boot, said.round});
   } else {

@@ -5,6 +5,7 @@
 
 #include "node/node.h"
 #include "protocol/settings.h"
+#include "protocol/write_ration.h"
 
 namespace ranpool::protocol {
 
@@ -29,6 +30,11 @@ class Incarnations {
   /// Of the node's newest known life, or 0.
   Boot boot_of(NodeId node) const { return of(node).boot; }
   Life life_of(NodeId node) const { return of(node).life; }
+  /// Whether this node could hear that one.
+  bool knows(NodeId node) const {
+    const auto kind = static_cast<std::size_t>(node.kind());
+    return kind < known_.size() && node.index() < std::ssize(known_[kind]);
+  }
   /// Takes the sender for its node's present start.
   void adopt(const node::Envelope& from);
 
@@ -47,6 +53,8 @@ class Incarnations {
     std::uint32_t corrections = 0;
     Nanos last_sent = kLongAgo;
     Nanos corrected = kLongAgo;
+    std::uint16_t keying = 0;  ///< under which all this was said
+    WriteRation rivals;        ///< each that a site names costs a turn for all of this node's sites
   };
 
   Known& of(NodeId node) { return known_[static_cast<std::size_t>(node.kind())][node.index()]; }

@@ -8,7 +8,7 @@ namespace {
 using node::Counter;
 
 void talk(node::Counters& counters) {
-  counters.add(Counter::datagrams_in);
+  counters.add(Counter::fresh_datagrams);
   counters.add(Counter::datagrams_out);
 }
 

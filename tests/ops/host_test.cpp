@@ -46,7 +46,9 @@ TEST(Senders, TellsReplaysByTheSendersClockAlone) {
   live::Senders senders;
   constexpr Nanos kAhead = millis(60'000);
   const auto admit = [&](NodeId from, Life life, Nanos sent, Nanos trip = micros(90)) {
-    return senders.admit({{.from = from, .life = life, .sent = sent}, {}, sent + kAhead + trip});
+    const Nanos arrived = sent + kAhead + trip;
+    return senders.judge({{.from = from, .life = life, .sent = sent}, {}, arrived}, arrived) !=
+           live::Senders::Age::kReplay;
   };
   const NodeId site = NodeId::site(3);
   EXPECT_TRUE(admit(site, 1, millis(3000)));
@@ -58,6 +60,43 @@ TEST(Senders, TellsReplaysByTheSendersClockAlone) {
   EXPECT_FALSE(admit(site, 3, INT64_MIN));
   EXPECT_THAT(senders.heard(),
               testing::Contains(testing::FieldsAre(site, 1, millis(3000), kAhead + micros(80))));
+}
+
+class Ages : public testing::Test {
+ protected:
+  using Age = live::Senders::Age;
+  static constexpr NodeId kSite = NodeId::site(0);
+  static constexpr NodeId kNeighbour = NodeId::site(1);
+
+  Age at(Nanos arrived) { return senders.judge({envelope, {}, arrived}, arrived); }
+
+  live::Senders senders{{kSite, kNeighbour}};
+  node::Envelope envelope{.from = NodeId::server(0), .to = kSite, .life = 1, .boot = 7};
+};
+
+TEST_F(Ages, TheNewestDatagramIsFreshOnlyOnce) {
+  EXPECT_EQ(at(micros(90)), Age::kFresh);
+  EXPECT_EQ(at(millis(1)), Age::kUnproven);
+  EXPECT_EQ(at(millis(101)), Age::kReplay);
+  envelope.sent = node::AirClock().at(0);
+  EXPECT_EQ(at(millis(102)), Age::kReplay) << "from before it had the time";
+}
+
+TEST_F(Ages, ARecordingIsNotFreshToAProcessThatNeverHeardIt) {
+  for (; envelope.sent < millis(3); envelope.sent += millis(1))
+    EXPECT_EQ(at(envelope.sent + millis(60'000)), Age::kUnproven);
+}
+
+TEST_F(Ages, ALifeThatOneSitesKeyMadeUpBindsOnlyThatSiteUnderThatKey) {
+  envelope.life = UINT32_MAX;
+  at(0);
+  envelope.life = 1;
+  EXPECT_EQ(at(1), Age::kReplay);
+  envelope.to = kNeighbour;
+  EXPECT_EQ(at(2), Age::kFresh);
+  envelope.to = kSite;
+  envelope.keying = 1;
+  EXPECT_EQ(at(3), Age::kFresh);
 }
 
 std::vector<std::string> subjects_to_change(const HostFacts& host) {

@@ -126,11 +126,18 @@ void Machine::hand_in(const Arrival& arrival, node::Node& node) {
   counters_.add(Counter::datagrams_in);
   const Packet& packet = *arrival.packet;
   if (!arrival.authentic || !packet.envelope.is_for(id_)) return counters_.add(Counter::rejected_datagrams);
+  using Age = live::Senders::Age;
+  node::Datagram datagram{packet.envelope, packet.messages, arrival.at};
+  const Nanos arrived = clock_ - (now() - arrival.at);
   // The filter would hide a gate that cannot tell old slots from new.
-  if (world_.scenario.settings.planted_bug != protocol::PlantedBug::kWrappedSlot &&
-      !senders_->admit({packet.envelope, packet.messages, arrival.at}))
-    return counters_.add(Counter::replayed_datagrams);
-  node.on_datagram({packet.envelope, packet.messages, clock_ - (now() - arrival.at)}, clock_);
+  const Age age = world_.scenario.settings.planted_bug == protocol::PlantedBug::kWrappedSlot
+                      ? Age::kFresh
+                      : senders_->judge(datagram, arrived);
+  if (age == Age::kReplay) return counters_.add(Counter::replayed_datagrams);
+  datagram.envelope.is_fresh = age == Age::kFresh;
+  if (datagram.envelope.is_fresh) counters_.add(Counter::fresh_datagrams);
+  datagram.arrived = arrived;
+  node.on_datagram(datagram, clock_);
 }
 
 void Machine::end_turn() {

@@ -37,8 +37,8 @@ bool Heartbeats::is_silent() const {
 void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
   context_.now = now;
   const NodeId from = datagram.envelope.from;
-  liveness_.note_reached(context_, datagram);
   if (is_silent() || !context_.accepts(datagram)) return;
+  liveness_.note_reached(context_, datagram);
   const auto on_hello = [&](const Hello& hello) {
     if (!liveness_.hear(datagram, now)) {
       // Only a shard has heard the newer start, and a server that counts as down sends shards nothing to

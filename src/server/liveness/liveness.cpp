@@ -100,7 +100,7 @@ void Liveness::note_reached(protocol::Context& context, const node::Datagram& da
   const Nanos arrived = context.steady(datagram.arrived);
   const Nanos last = reached_;
   // Seldom, since all shards read it.
-  if (arrived < last + kSlotTime) return;
+  if (!datagram.envelope.is_fresh || arrived < last + kSlotTime) return;
   // Starting another takes wall time, and peers that are there speak far more often than either span.
   const Nanos cut_off = std::max(millis(20), static_cast<Nanos>(millis(100) / settings_.time_scale));
   if (last != kLongAgo && arrived > last + cut_off) {

@@ -56,9 +56,9 @@ class Liveness {
   /// Returns whether to read the datagram: not if it is from a life known to be dead.
   bool hear(const node::Datagram& datagram, Nanos now);
   void on_hello(NodeId server, const protocol::Hello& hello);
-  /// For any datagram, before it is read. While they come, no other process has this server's address. After
-  /// a long silence one may have served in its place, so it takes a new life, and is no witness for that
-  /// time.
+  /// For any datagram that is accepted, before it is read. While fresh ones come, no other process has this
+  /// server's address. After a long silence one may have served in its place, so it takes a new life, and is
+  /// no witness for that time.
   void note_reached(protocol::Context& context, const node::Datagram& datagram);
   /// Nobody talks to a server that is starting or has left, and no new block rests on it.
   void expect_silence() { reached_ = kLongAgo; }
