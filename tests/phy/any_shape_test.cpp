@@ -176,10 +176,11 @@ TEST_P(AnyShape, UciIsTakenOutWhereverItLies) {
     const PlainSamples samples(heard.samples, 4);
     nr::AlignedVector<std::uint8_t> memory(nr::Equaliser::bytes(pdu, 4));
     const nr::PuschReception reception{&receiver.estimate(pdu, samples, memory.data()), &format, &samples};
+    std::vector<std::uint8_t> decoded(format.decoded_bytes());
     BitCheck check;
     check.coded = reference::rate_match(pdu, block, format.coded_bits());
     for (int code_block = 0; code_block < format.code_blocks; ++code_block)
-      receiver.decode({&reception, 1}, code_block, check, {}, {});
+      receiver.decode({&reception, 1}, code_block, check, {}, decoded);
     SCOPED_TRACE(fmt::format("{}, trial {}", describe(pdu), trial));
     EXPECT_EQ(check.seen, format.coded_bits());
     EXPECT_EQ(check.wrong, 0);

@@ -15,7 +15,7 @@ class Demodulation {
     const nr::Equaliser& equaliser = receiver_.estimate(reception.pusch.pdu, grid, memory_.data());
     const nr::PuschReception own{&equaliser, &format, &grid};
     for (int code_block = 0; code_block < format.code_blocks; ++code_block)
-      receiver_.decode({&own, 1}, code_block, no_decoder_, {}, {});
+      receiver_.decode({&own, 1}, code_block, no_decoder_, {}, block_);
   }
 
  private:
@@ -26,6 +26,8 @@ class Demodulation {
       return {.passed = true};
     }
   } no_decoder_;
+  /// As with most blocks, the receiver need not check its alignment.
+  std::vector<std::uint8_t> block_ = std::vector<std::uint8_t>(nr::kMaxTransportBlockBits / 8, 0xFF);
   nr::PuschReceiver receiver_{{.transmissions = 1}};
   nr::AlignedVector<std::uint8_t> memory_ = nr::AlignedVector<std::uint8_t>(
       nr::Equaliser::bytes(nr::kMaxGridPrbs, nr::kMaxAntennas, nr::kMaxLayers, nr::kMaxElements));

@@ -1,1 +1,1 @@
-ranpool_benchmark(wrong_passes ranpool::nr_coding)
+ranpool_benchmark(wrong_passes ranpool::phy_vectors)

@@ -64,7 +64,9 @@ PuschReceiver::PuschReceiver(const PuschCapability& capability)
       samples_(capability.antennas * padded(kMaxElements)),
       transmission_bytes_(8 * padded(kMaxElements * capability.layers)),
       planes_(capability.transmissions * transmission_bytes_),
-      soft_bits_(capability.transmissions) {}
+      soft_bits_(capability.transmissions),
+      alignment_(capability),
+      heard_(capability.transmissions) {}
 
 const Equaliser& PuschReceiver::estimate(const PuschPdu& pdu, const PuschSamples& samples, void* memory,
                                          bool doubts_antennas) {
@@ -132,8 +134,15 @@ DecodeResult PuschReceiver::decode(std::span<const PuschReception> receptions, i
     if (at + 1 < count) erase_silence(at);
   }
   // Silence is rare and most code blocks pass, so the newest transmission is searched only after a failure.
-  const DecodeResult result = run_decoder();
-  return !result.passed && erase_silence(count - 1) ? run_decoder() : result;
+  DecodeResult result = run_decoder();
+  if (!result.passed && erase_silence(count - 1)) result = run_decoder();
+  const TransportFormat& format = *receptions[0].format;
+  if (!result.passed || code_block + 1 < format.code_blocks) return result;
+  for (int at = 0; at < count; ++at) heard_[at] = {&receptions[at].equaliser->pdu, soft_bits_[at]};
+  const std::size_t segment = format.segment_bytes();
+  result.passed =
+      alignment_.stands(format, block.subspan(code_block * segment, segment), std::span(heard_).first(count));
+  return result;
 }
 
 }  // namespace ranpool::nr

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "nr/coding/code_block_decoder.h"
+#include "nr/modulation/alignment_check.h"
 #include "nr/modulation/demapper.h"
 
 namespace ranpool::nr {
@@ -36,7 +37,7 @@ class PuschReceiver {
 
   /// Demaps one code block from each of a block's `receptions`, oldest first, and has `decoder` combine them.
   /// `block` is as for Decoder::decode. The decoder is called again if it failed on a symbol that turns out
-  /// to be silent.
+  /// to be silent. The last code block must also pass the AlignmentCheck.
   DecodeResult decode(std::span<const PuschReception> receptions, int code_block, CodeBlockDecoder& decoder,
                       const DecodeOptions& options, MutableBytes block);
 
@@ -51,6 +52,8 @@ class PuschReceiver {
   std::size_t transmission_bytes_;
   AlignedVector<std::int8_t> planes_;
   std::vector<SoftBits> soft_bits_;
+  AlignmentCheck alignment_;
+  std::vector<AlignmentCheck::Heard> heard_;
 };
 
 }  // namespace ranpool::nr

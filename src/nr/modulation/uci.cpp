@@ -6,26 +6,33 @@
 namespace ranpool::nr {
 namespace {
 
-/// What a subcarrier of a symbol without DM-RS carries. With none of these, it has data.
-enum Use : std::uint8_t { kTaken = 1, kReserved = 2, kPunctured = 4 };
+/// Some of a symbol's subcarriers. Number n is bit `n % 64` of word `n / 64`.
+using Subcarriers = std::array<std::uint64_t, divide_up(kMaxSubcarriers, 64)>;
 
 SymbolMask csi_symbols(const PuschPdu& pdu) { return pdu.symbols() & ~pdu.dmrs_symb_pos; }
 SymbolMask ack_symbols(const PuschPdu& pdu) {
   return csi_symbols(pdu) & ~0U << std::countr_zero(pdu.dmrs_symb_pos);
 }
 
-/// Adds `mark` to as many as are `left` of the subcarriers that `is_free` accepts, evenly spaced.
-template <class IsFree>
-void spread(std::span<std::uint8_t> uses, int& left, Use mark, IsFree is_free) {
+/// Adds to `marked` as many as are `left` of the free ones among `count` subcarriers, evenly spaced.
+/// `free_in` gives those of a word.
+template <class FreeIn>
+void spread(int count, int& left, Subcarriers& marked, FreeIn free_in) {
   if (left == 0) return;
-  const int free = std::ranges::count_if(uses, is_free);
+  const auto free_bits = [&](int word) {
+    return free_in(word) & ~std::uint64_t{0} >> std::max(0, 64 * (word + 1) - count);
+  };
+  int free = 0;
+  for (int word = 0; 64 * word < count; ++word) free += std::popcount(free_bits(word));
   const int step = std::max(free / left, 1);
-  int to_skip = 0;
-  for (std::uint8_t& use : uses) {
-    if (!is_free(use) || to_skip-- > 0) continue;
-    use |= mark;
-    to_skip = step - 1;
-    if (--left == 0) return;
+  for (int word = 0, to_skip = 0; 64 * word < count; ++word) {
+    std::uint64_t bits = free_bits(word);
+    for (; to_skip < std::popcount(bits); to_skip = step) {
+      for (; to_skip > 0; --to_skip) bits &= bits - 1;
+      marked[word] |= bits & -bits;
+      if (--left == 0) return;
+    }
+    to_skip -= std::popcount(bits);
   }
 }
 
@@ -53,26 +60,26 @@ UciMap::UciMap(const PuschPdu& pdu, Position* memory) {
   Position* next_displaced = memory;
   Position* next_punctured = punctured;
 
-  std::array<std::uint8_t, kMaxSubcarriers> all_uses;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  const std::span uses(all_uses.data(), pdu.subcarriers());
-  const auto is_plain = [](std::uint8_t use) { return use == 0; };
+  const int count = pdu.subcarriers();
   int position = 0;
   for (int symbol = 0; symbol < kGridSymbols && displacing_ack + puncturing_ack + csi1 + csi2 > 0; ++symbol) {
     const bool takes_ack = has_bit(ack_symbols(pdu), symbol);
     if (takes_ack || (has_bit(csi_symbols(pdu), symbol) && csi1 + csi2 > 0)) {
-      std::ranges::fill(uses, 0);
+      Subcarriers taken{};
+      Subcarriers kept{};
+      Subcarriers lost{};
+      const auto plain = [&](int word) { return ~(taken[word] | kept[word]); };
       if (takes_ack) {
-        spread(uses, reserved, kReserved, is_plain);
-        spread(uses, displacing_ack, kTaken, is_plain);
+        spread(count, reserved, kept, plain);
+        spread(count, displacing_ack, taken, plain);
       }
-      spread(uses, csi1, kTaken, is_plain);
-      spread(uses, csi2, kTaken, [](std::uint8_t use) { return (use & kTaken) == 0; });
-      spread(uses, puncturing_ack, kPunctured, [](std::uint8_t use) { return (use & kReserved) != 0; });
-      for (std::size_t at = 0; at < uses.size(); ++at) {
-        if ((uses[at] & kTaken) != 0) {
-          *next_displaced++ = position + at;
-        } else if ((uses[at] & kPunctured) != 0) {
-          *next_punctured++ = position + at;
+      spread(count, csi1, taken, plain);
+      spread(count, csi2, taken, [&](int word) { return ~taken[word]; });
+      spread(count, puncturing_ack, lost, [&](int word) { return kept[word]; });
+      for (int word = 0; 64 * word < count; ++word) {
+        for (std::uint64_t bits = taken[word] | lost[word]; bits != 0; bits &= bits - 1) {
+          const int bit = std::countr_zero(bits);
+          *((taken[word] >> bit & 1) != 0 ? next_displaced : next_punctured)++ = position + 64 * word + bit;
         }
       }
     }
