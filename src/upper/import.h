@@ -14,7 +14,8 @@ struct StoredCursor {
 };
 
 /// The first ledger of a site, from all of its cursors. Each is also a floor, so one that is too high drops
-/// nothing: a copy below it is `recovered` as one that may repeat. `epoch` is the pool's.
+/// nothing: a copy below it is `recovered` as one that may repeat, unless the site was drained for the
+/// upgrade. `epoch` is the pool's.
 std::vector<Entry> imported_ledger(std::int64_t epoch, int site, std::span<const StoredCursor> cursors);
 
 }  // namespace ranpool::upper

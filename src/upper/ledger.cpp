@@ -75,6 +75,7 @@ void Ledger::keep(const Keyed<Span>& span) {
   SpansOfPlace& its = place(span.line.user);
   if (span.line.kind == Kind::kFloor) {
     its.floor = span.line.next;
+    its.trusted = span.line.first;
     its.floor_key = span.key;
   } else if (span.line.has_digest()) {
     its.digests.emplace(span.line.first, span);
@@ -114,14 +115,18 @@ void Ledger::erase_lowest() {
 
   if (!its.floor_key) its.floor_key = lowest.front().second;
   its.floor = std::max(its.floor, last.first);
-  const auto user = static_cast<UserId>(first_user_ + (&its - places_.data()));
-  write(*its.floor_key, Span{.kind = Kind::kFloor, .user = user, .next = its.floor});
+  write_floor(its, *its.floor_key);
   for (const auto& [next, key] : lowest) {
     if (key == its.floor_key) continue;
     calls_.add();
     calls_.application().note({static_cast<std::uint32_t>(site_), key}, context_.now);
     free_keys_.push_back(key);
   }
+}
+
+void Ledger::write_floor(const SpansOfPlace& its, Key key) {
+  const auto user = static_cast<UserId>(first_user_ + (&its - places_.data()));
+  write(key, Span{.kind = Kind::kFloor, .user = user, .first = its.trusted, .next = its.floor});
 }
 
 void Ledger::write(Key key, const Line& line) {
@@ -177,6 +182,19 @@ void Ledger::set_run(Run run) {
     return;
   }
   write(found->second.key, run);
+}
+
+void Ledger::trust_imported() {
+  if (runs_.size() != 1 || !runs_.contains(0)) return;
+  for (SpansOfPlace& its : places_) {
+    // The lowest, since a user that was set aside may have blocks to come.
+    std::optional<Seq> cursor;
+    for (const auto& [span, key] : its.ranges) {
+      if (span.kind == Kind::kImported) cursor = std::min(cursor.value_or(span.next), span.next);
+    }
+    if (cursor && its.floor_key && std::exchange(its.trusted, *cursor) != *cursor)
+      write_floor(its, *its.floor_key);
+  }
 }
 
 bool Ledger::is_ahead() const {
@@ -242,6 +260,7 @@ void Ledger::for_each_span(UserId user, Seq first, Seq next, Visit visit) const 
 }
 
 Ledger::Listing Ledger::listing(const protocol::CopyId& copy) const {
+  if (copy.run == 0 && copy.seq < place(copy.user).trusted) return Listing::kSynced;
   Listing best = Listing::kAbsent;
   for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
     if (kept.line.lists(copy.run, copy.seq))

@@ -45,6 +45,10 @@ class Ledger {
   void expect_run(RunId id);
   std::vector<Run> runs() const;
 
+  /// The site is drained. If it has had no run since its cursors were imported, the application has all that
+  /// is below them, so the copies that spools bring back need not be handed over.
+  void trust_imported();
+
   /// By server.
   const std::vector<BootTag>& roll() const { return roll_; }
   /// Whether the roll has a server of a later configuration than this node knows.
@@ -114,6 +118,7 @@ class Ledger {
     std::vector<Keyed<Span>> ranges;          ///< in the order made, so the busy one is last
     std::multimap<Seq, Keyed<Span>> digests;  ///< by number. A fault can leave thousands
     Seq floor = 0;
+    Seq trusted = 0;  ///< all copies of run 0 below it count as listed. It is the `first` of the floor's span
     std::optional<Key> floor_key;
   };
   /// By key: how far the span is synced.
@@ -134,6 +139,7 @@ class Ledger {
   void keep(const Keyed<Span>& span);
   Key take_key();
   void erase_lowest();
+  void write_floor(const SpansOfPlace& its, Key key);
   void write(Key key, const Line& line);
   /// Calls `visit(keyed span)` for each that reaches into the numbers from `first` up to `next`.
   template <typename Visit>

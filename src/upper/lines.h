@@ -64,7 +64,7 @@ struct Span {
     kEnd,       ///< the end of such a user. Like a gap, it lists no copy
     kVacant,    ///< a user that has sent nothing yet, whose origin is not known
     kImported,  ///< a cursor of a release before 0.7.0
-    kFloor,     ///< spans that end at `next` or below may have been erased
+    kFloor,     ///< spans that end at `next` or below may have been erased. It lists run 0's below `first`
   };
   Kind kind = Kind::kTaken;
   UserId user = 0;

@@ -32,6 +32,8 @@ SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, s
 
 void SiteLink::begin(const Tenure& tenure) {
   outbox_.set_tenure(tenure);
+  // Boots has no map before its first tick.
+  if (context_.host.known_map().members().of(outbox_.to()).is_drained) ledger_.trust_imported();
   heard_ = began_ = boots_.now();
   if (tenure.term != 0 && !is_out()) greet(false);
 }

@@ -206,6 +206,27 @@ TEST_F(Runs, AnImportedCursorThatIsTooHighDropsNothing) {
   EXPECT_EQ(counter(Counter::ledgers_behind), 0);
 }
 
+TEST_F(Runs, NoCopyBelowADrainedSitesImportedCursorsComesAgain) {
+  stage.turns.clear();
+  stage.application.ledgers.clear();
+  const Seq cursor = first_seq(1) + 2;
+  for (const Entry& entry : imported_ledger(0, 1, std::array{StoredCursor{kUser, cursor}}))
+    stage.application.ledgers[1][entry.key] = entry;
+  reports = false;
+  stage.start(kUpper);
+  ++upper_boot;
+  stage.host(kUpper).known_map().learn({1, {{kSite, {.is_drained = true}}}});
+  pass(millis(5));
+  origin = {};
+  release_of(0, cursor - 1);
+  // Another server starts only after the site has been added again, and has an earlier user's block too.
+  restart_upper();
+  stage.host(kUpper).known_map().learn({2, {}});
+  for (const Seq seq : {cursor - 2, Seq{7}}) release_of(0, seq);
+  pass(millis(5));
+  EXPECT_THAT(stage.application.late, IsEmpty());
+}
+
 TEST_F(Runs, ABlankLedgerGivesNoNewUserTheGenerationOfAHeldBlock) {
   stage.turns.clear();
   stage.application.ledgers.clear();
