@@ -158,4 +158,6 @@ void DurableApplication::note(const upper::Entry& entry, Nanos /*now*/) { logs_-
 
 std::size_t DurableApplication::unsynced(Nanos /*now*/) { return logs_->unsynced(); }
 
+std::optional<std::size_t> DurableApplication::unsynced_of(int site) { return logs_->unsynced_of(site); }
+
 }  // namespace ranpool

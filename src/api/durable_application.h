@@ -29,7 +29,8 @@ struct Record {
 };
 
 /// A program's side of a DurableApplication. The calls take turns on a thread that is not the pool's, so they
-/// may block, though nothing is synced meanwhile. What they throw comes out of `Pool::run_upper`.
+/// may block, though their log is not synced meanwhile. What they throw comes out of `Pool::run_upper`,
+/// unless their site was taken from another node. It is then given back.
 ///
 /// No call begins before the pool has found the log to be the latest, or adopted, so a start that is refused
 /// makes none. Nor does one begin once another process has restored a receiver from the same folder.
@@ -122,6 +123,7 @@ class DurableApplication final : public upper::Application {
   void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) override;
   void note(const upper::Entry& entry, Nanos now) override;
   std::size_t unsynced(Nanos now) override;
+  std::optional<std::size_t> unsynced_of(int site) override;
 
   void attached(const upper::User& user) override { sender_.attached(user); }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {

@@ -53,7 +53,6 @@ class LogWriter {
   // For the pool's thread.
   void claim();
   void add(const Call& call, Bytes block);
-  std::uint64_t calls() const { return calls_; }
   /// These three throw what the log's thread has.
   std::optional<std::vector<upper::Entry>> ledger(int site);
   bool resume();

@@ -71,20 +71,18 @@ class SiteLogs final : public Logs {
     to_start_.emplace_back(site, made);
     wake_.notify_one();
   }
-  bool has_lost(int site) override { return !claims_.contains(site); }
+  bool has_lost(int site) override {
+    const auto claim = claims_.find(site);
+    if (claim != claims_.end() && claim->second->failure) std::rethrow_exception(claim->second->failure);
+    return claim == claims_.end();
+  }
   void release(int site) override {
-    const auto gone = claims_.extract(site);
-    if (!gone) return;
-    gone.mapped()->writer.abandon();
-    gone.mapped()->settled = UINT64_MAX;
+    if (const auto gone = claims_.extract(site)) gone.mapped()->writer.abandon();
   }
 
   std::optional<std::vector<upper::Entry>> ledger(int site) override try {
     if (has_lost(site)) return std::nullopt;
-    Claim& claim = *claims_.at(site);
-    auto entries = claim.writer.ledger(site);
-    claim.is_awaited = !entries;
-    return entries;
+    return claims_.at(site)->writer.ledger(site);
   } catch (const ReplacedError&) {
     release(site);
     return std::nullopt;
@@ -92,29 +90,33 @@ class SiteLogs final : public Logs {
 
   bool resume(int site) override try {
     if (has_lost(site)) return false;
-    Claim& claim = *claims_.at(site);
-    claim.is_awaited = true;
-    claim.is_awaited = !claim.writer.resume();
-    return !claim.is_awaited;
+    return claims_.at(site)->writer.resume();
   } catch (const ReplacedError&) {
     release(site);
     return false;
   }
 
   std::size_t unsynced() override {
+    std::uint64_t first = calls_;
     for (auto next = claims_.begin(); next != claims_.end();) {
       const auto& [site, claim] = *next++;
-      // Only `ledger` and `resume` tell the pool which site's log cannot be read or replayed.
-      if (claim->is_awaited) continue;
       try {
-        claim->settled = claim->writer.calls() - claim->writer.unsynced();
+        const std::size_t left = claim->writer.unsynced();
+        while (claim->unsynced.size() > left) claim->unsynced.pop_front();
       } catch (const ReplacedError&) {
         release(site);
+        continue;
+      } catch (...) {
+        // For `has_lost`, which tells the pool whose log it is.
+        claim->failure = std::current_exception();
       }
+      if (!claim->unsynced.empty()) first = std::min(first, claim->unsynced.front());
     }
-    while (!unsynced_.empty() && unsynced_.front().second <= unsynced_.front().first->settled)
-      unsynced_.pop_front();
-    return unsynced_.size();
+    return calls_ - first;
+  }
+  std::optional<std::size_t> unsynced_of(int site) override {
+    const auto claim = claims_.find(site);
+    return claim == claims_.end() ? 0 : claim->second->unsynced.size();
   }
 
   void finish() override {
@@ -122,6 +124,9 @@ class SiteLogs final : public Logs {
     for (const auto& [site, claim] : claims_) claim->writer.finish();
     starter_ = {};
     unsynced();
+    for (const auto& [site, claim] : claims_) {
+      if (claim->failure) std::rethrow_exception(claim->failure);
+    }
   }
 
  private:
@@ -129,14 +134,14 @@ class SiteLogs final : public Logs {
     Claim(std::filesystem::path folder, std::size_t checkpoint_bytes)
         : writer(std::move(folder), checkpoint_bytes) {}
     LogWriter writer;
-    bool is_awaited = true;     ///< by `ledger` or `resume`, or has failed there
-    std::uint64_t settled = 0;  ///< its calls that are synced, or never will be
+    std::exception_ptr failure;
+    std::deque<std::uint64_t> unsynced;  ///< each call's number among those of all sites
   };
 
   void write(const Call& call, Bytes block) override {
-    const std::shared_ptr<Claim>& claim = claims_.at(static_cast<int>(call.entry.site));
-    claim->writer.add(call, block);
-    unsynced_.emplace_back(claim, claim->writer.calls());
+    Claim& claim = *claims_.at(static_cast<int>(call.entry.site));
+    claim.writer.add(call, block);
+    claim.unsynced.push_back(calls_++);
   }
 
   // It ends once all of its threads have.
@@ -166,8 +171,7 @@ class SiteLogs final : public Logs {
   const Receivers receivers_;
   const std::size_t checkpoint_bytes_;
   std::map<int, std::shared_ptr<Claim>> claims_;  ///< that stand, by site
-  std::deque<std::pair<std::shared_ptr<Claim>, std::uint64_t>>
-      unsynced_;  ///< each call, with its number there
+  std::uint64_t calls_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any wake_;

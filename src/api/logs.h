@@ -16,6 +16,7 @@ class Logs {
   virtual bool resume(int site) = 0;
   void add(const Call& call, Bytes block = {}) { write(call, block); }
   virtual std::size_t unsynced() = 0;
+  virtual std::optional<std::size_t> unsynced_of(int /*site*/) { return std::nullopt; }
   virtual void finish() = 0;
 
  private:

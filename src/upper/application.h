@@ -115,7 +115,8 @@ class Application : public Sender {
   virtual bool shares_storage() const { return false; }
   /// Whether this one's last claim of the site is void. Asked after each `unsynced`, which must go on
   /// counting a call that was not saved until this is true, or the site is claimed again or released, and no
-  /// longer.
+  /// longer. Throw here if only this site's storage has failed: a site that was taken from another node is
+  /// then given back.
   virtual bool has_lost(int /*site*/) { return false; }
   /// The site's entries, all synced, in any order. Asked after `claim`, once a slot until there is an answer.
   virtual std::optional<std::vector<Entry>> ledger(int site) = 0;
@@ -147,6 +148,9 @@ class Application : public Sender {
   /// How many of the latest calls with an Entry would be lost with the application's host. The pool keeps
   /// what they need until they are no longer counted here. Asked once a slot.
   virtual std::size_t unsynced(Nanos now) = 0;
+  /// The same for one site's calls, as of the last `unsynced`. With it, a site whose sync hangs holds up no
+  /// other. Answer always, for any site, or never.
+  virtual std::optional<std::size_t> unsynced_of(int /*site*/) { return std::nullopt; }
 };
 
 }  // namespace ranpool::upper

@@ -24,7 +24,11 @@ class Seat {
   /// Asks for the ledger if that is still to do, and returns whether it has come just now.
   bool read_ledger();
   /// As Application::resume.
-  bool resume() { return shared_.calls.application().resume(index()); }
+  bool resume();
+  /// Whether one of those two has waited for long.
+  bool is_overdue() const { return waited_ >= kPatience; }
+  /// As Application::has_lost.
+  bool has_lost() { return shared_.calls.application().has_lost(index()); }
   /// From now on the link hears and speaks. A downlink that is under way goes on.
   void serve(Slot first_slot);
   /// Nothing more is delivered or confirmed.
@@ -47,6 +51,9 @@ class Seat {
   BlankSlots& blanks() { return blanks_; }
 
  private:
+  static constexpr Slot kPatience = slot_at(millis(500));
+
+  void note_answer(bool has_come, std::string_view task);
   bool has_heard() const { return link_ && link_->has_heard(); }
 
   SiteLink::Shared shared_;
@@ -56,6 +63,7 @@ class Seat {
   std::unique_ptr<SiteLink> link_;
   bool is_reading_ = false;
   bool is_serving_ = false;
+  Slot waited_ = 0;  ///< for the application to answer
   // As the last link knew them.
   protocol::Pair pair_;
   RunId run_ = 0;

@@ -54,7 +54,7 @@ bool Succession::on_followed(const protocol::Tenure& tenure) {
 
 void Succession::drop_lost() {
   for (auto& [site, seat] : seats_) {
-    if (!seat.has_claim() || !shared_.calls.application().has_lost(site)) continue;
+    if (!seat.has_claim() || !attempt(seat, &Seat::has_lost)) continue;
     seat.drop_ledger();
     context_.host.turns().ask_to_read();
   }
@@ -202,7 +202,8 @@ void Succession::advance(Seat& seat) {
   }
   // The last holder is fenced by now, so this one must not depend on the store any more.
   const bool may_serve = link.turn().has_turn() || (last != self() && link.turn().is_latest(its.stored));
-  if (seat.serving() != nullptr || !may_serve || !attempt(seat, &Seat::resume)) return;
+  const bool is_overtaken = its.stored.holder.term > its.claimed;
+  if (seat.serving() != nullptr || !may_serve || is_overtaken || !attempt(seat, &Seat::resume)) return;
   const Slot next = slot_at(context_.now - context_.timing.submitted) + 1;
   const bool is_planned = last != self() && attendance_.is_present(last);
   seat.serve(is_planned || seat.sends(next) ? next + kHandoverSlots : next);
@@ -246,7 +247,7 @@ void Succession::report() {
     const Seat* seat = seat_of(site);
     const bool is_served = seat != nullptr && seat->serving() != nullptr;
     covered += is_served && its.home != self() && !duties_[its.home]->is_leaving() ? 1 : 0;
-    refused += its.refusal == refusal_of(its) ? 1 : 0;
+    refused += its.refusal == refusal_of(its) || (seat != nullptr && seat->is_overdue()) ? 1 : 0;
     has_any |= seat != nullptr || holder_of(site) == self();
   }
   context_.counters.set(Counter::sites_covered, covered);

@@ -38,6 +38,7 @@ class RecordedApplication final : public upper::Application {
   void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) override;
   void note(const upper::Entry& entry, Nanos now) override;
   std::size_t unsynced(Nanos now) override;
+  std::optional<std::size_t> unsynced_of(int site) override { return outside_.unsynced_of(site); }
   void attached(const upper::User& user) override { outside_.attached(user); }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
   void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {

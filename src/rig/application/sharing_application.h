@@ -24,6 +24,7 @@ class SharingApplication final : public upper::Application {
   bool shares_storage() const override { return true; }
   void claim(int site) override { storage_->claim(site); }
   bool resume(int site) override { return storage_->resume(site); }
+  std::optional<std::size_t> unsynced_of(int site) override { return storage_->unsynced_of(site); }
   bool has_lost(int site) override { return storage_->has_lost(site); }
   void release(int site) override { storage_->release(site); }
   std::optional<std::vector<upper::Entry>> ledger(int site) override {

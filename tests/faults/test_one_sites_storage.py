@@ -1,0 +1,62 @@
+"""Trouble with one site's log in shared storage is named, and stops no other site."""
+
+import fcntl
+import os
+import signal
+
+from harness import FaultTest, Pool, open_bug
+from harness.growth import sharing
+from harness.system import ROOT
+
+
+class OneSitesStorage(FaultTest):
+    def test_site_whose_sync_hangs_holds_up_no_other(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2)))
+        other = pool.sites[1]
+        pool.upper.host.fail_disk("storage/site-0", sync_s=60)
+        pool.until("its blocks pile up", lambda: pool.upper.metric("unsynced_blocks") > 200)
+        # It serves again only once its new run is synced.
+        pool.power_off(other)
+        pool.start()
+        pool.expect_service(50, other)
+
+    def test_taken_site_whose_log_fails_is_given_back(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
+        first, second = pool.uppers
+        pool.kill(first)
+        pool.until("the second takes the site", lambda: second.metric("sites_held") == 2)
+        second.host.fail_disk("storage/site-0", syncs=True)
+        pool.expect("it declines", lambda: second.metric("sites_declined") == 1)
+        pool.expect_service(200, pool.sites[1])
+        pool.start(first)
+        pool.expect("the first has the site", lambda: first.metric("sites_held") == 1)
+        pool.judge()
+
+    def kill_an_upper_node_and_lock_its_log(self) -> tuple[Pool, int]:
+        """As MooseFS does for a dead host. The lock ends when the descriptor is closed."""
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
+        assert pool.etcd
+        pool.etcd.stop()
+        pool.kill(pool.upper)
+        log = max((ROOT / "storage/site-0").glob("*.log"), key=lambda path: int(path.stem))
+        signal.signal(signal.SIGIO, signal.SIG_IGN)
+        lock = os.open(log, os.O_RDWR)
+        fcntl.fcntl(lock, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        pool.etcd.start()
+        return pool, lock
+
+    def test_takeover_that_waits_for_a_locked_log_says_so(self) -> None:
+        pool, lock = self.kill_an_upper_node_and_lock_its_log()
+        heir = pool.uppers[1]
+        pool.expect("it logs why", lambda: "site-0 waits for the application to read" in heir.log())
+        pool.expect("it pages", lambda: heir.metric("sites_declined") == 1)
+        os.close(lock)
+        pool.expect("it takes the site", lambda: heir.metric("sites_held") == 2)
+        pool.expect("the page ends", lambda: not heir.metric("sites_declined"))
+        pool.judge()
+
+    @open_bug("H461")
+    def test_takeover_does_not_wait_for_a_locked_log(self) -> None:
+        pool, lock = self.kill_an_upper_node_and_lock_its_log()
+        self.addCleanup(os.close, lock)
+        pool.expect("it takes the site", lambda: pool.uppers[1].metric("sites_held") == 2)
