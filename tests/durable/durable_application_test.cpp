@@ -149,6 +149,13 @@ TEST_F(Durable, ReplaysWhatCameAfterTheLastCheckpoint) {
   EXPECT_EQ(third.next, 7);
 }
 
+TEST_F(Durable, OpensALogOfRelease070) {
+  fs::copy(RANPOOL_SOURCE_DIR "/tests/released/0.7.0/durable-log", folder);
+  const Life life(folder);
+  EXPECT_EQ(life.counter.restored, 3);
+  EXPECT_EQ(life.next, 7);
+}
+
 TEST_F(Durable, KeepsWhatComesBetweenSpacedSyncs) {
   const DurableOptions spaced{.sync_interval = std::chrono::milliseconds(20)};
   {

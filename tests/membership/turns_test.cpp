@@ -91,6 +91,19 @@ TEST_P(TurnsTest, AThreadGrantsWishesAndShowsTheOperatorsFlags) {
   EXPECT_TRUE(eventually([&] { return turns.stored(0) == adopted; }));
 }
 
+TEST(TurnBookTest, KeepsTheOperatorsWordsButNotTheFlagsOfRelease070) {
+  const protocol::Settings settings;
+  TurnBook book(settings, R"({"format": 1, "folders": {}, "turns": {
+      "site-0": {"number": 3, "value": "00000000000000ab", "adopted": true, "accepted": true}}})");
+  Turn& turn = book.turns.at(0);
+  EXPECT_EQ(turn, (Turn{3, 0xAB}));
+  turn.pages = {UINT64_MAX, 0, 1};
+  turn.refused[1] = 9;
+  turn.accept();
+  turn.adopt(1, 7);
+  EXPECT_EQ(TurnBook(settings, book.json(settings)), book);
+}
+
 TEST_P(TurnsTest, DamagedTurnsAreNeverTakenForNone) {
   const auto store = open_turn_store(folder.path(), settings);
   for (const char* text :
