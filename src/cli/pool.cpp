@@ -339,8 +339,14 @@ void add_pool_commands(CLI::App& app) {
                    "A copy of pool.yaml that describes the whole pool as it is to be")
       ->required();
   apply->add_flag("--dry-run", options->apply.dry_run, "Say what would change, and change nothing");
-  apply->add_flag("--stopped", options->apply.is_stopped,
-                  "No node runs, and every folder has been given FILE as its pool.yaml");
+  CLI::Option* stopped =
+      apply->add_flag("--stopped", options->apply.is_stopped,
+                      "No node runs, and every folder has been given FILE as its pool.yaml");
+  apply->add_flag("--undo", options->apply.may_undo, "Also take back what was applied from another file");
+  apply
+      ->add_flag("--renumber", options->apply.may_renumber,
+                 "The ledgers number their users as FILE does, whatever the store says")
+      ->needs(stopped);
   add_shared_flag(apply);
   apply->callback([options] {
     daemon::furnish(options->folder);

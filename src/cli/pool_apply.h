@@ -8,6 +8,8 @@ struct ApplyOptions {
   std::filesystem::path file;
   bool is_stopped = false;
   bool dry_run = false;
+  bool may_undo = false;
+  bool may_renumber = false;
 };
 
 /// `ranpool pool apply`. Throws InputError, and then has changed nothing.

@@ -12,11 +12,15 @@ Deployment read_deployment(const std::filesystem::path& folder) {
 }
 
 Deployment read_deployment_file(const std::filesystem::path& file) {
+  return parse_deployment(read_file(file, "configuration"), file);
+}
+
+Deployment parse_deployment(const std::string& yaml, const std::filesystem::path& file) {
   Deployment deployment;
   std::vector<std::string> names;
   deployment_keys(deployment, form::lister(names));
   Values values;
-  add_known(Value::parse(read_file(file, "configuration"), file.string(), true), names, values);
+  add_known(Value::parse(yaml, file.string(), true), names, values);
 
   protocol::Settings& settings = deployment.settings;
   settings.uppers = 0;

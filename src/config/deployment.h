@@ -48,6 +48,8 @@ struct Deployment {
 Deployment read_deployment(const std::filesystem::path& folder);
 /// The same of a file with any name.
 Deployment read_deployment_file(const std::filesystem::path& file);
+/// The same of a text, as if it were that file.
+Deployment parse_deployment(const std::string& yaml, const std::filesystem::path& file);
 /// YAML with every key spelt out, which reads back the same.
 std::string deployment_yaml(const Deployment& deployment);
 

@@ -12,7 +12,7 @@ inline constexpr std::string_view kWhileStopped =
 /// Nodes with different versions of it work together. So whatever gives a message or a stored block its
 /// meaning is chosen once, when a site or a cell first appears, and no number is ever taken away.
 struct Shape {
-  /// One that has been removed keeps its number and all else, and has no PRBs.
+  /// One that has been removed keeps its number and its kind, and has no PRBs.
   struct Cell : protocol::Carrier {
     std::string name = {};  ///< empty if the sheet names no cells
     bool operator==(const Cell&) const = default;
@@ -30,6 +30,8 @@ struct Shape {
   int servers = 0;
   int uppers = 0;
   std::vector<Site> sites;
+  /// That each site's users are numbered for, whichever cells it has. 0 is as many as the folder has.
+  int carriers_per_site = 0;
   bool operator==(const Shape&) const = default;
 };
 
@@ -42,9 +44,12 @@ bool have_same_ends(const Shape& one, const Shape& other);
 Shape next_shape(const Shape& last, const Deployment& founding, const Deployment& wanted);
 /// The same for folders that have all been given `founding` while no node ran.
 Shape refounded_shape(const Shape& last, const Deployment& founding);
+/// Throws InputError unless what was stored under `earlier` means the same under `later`. That holds for any
+/// two of a pool, unless one was made in ignorance of the other.
+void require_descent(const Shape& earlier, const Shape& later);
 
 /// Turns a folder's deployment, or an earlier version, into this one. Throws InputError if it cannot follow
 /// that.
-void lay_over(Deployment& deployment, const Shape& shape, std::uint32_t version);
+void lay_over(Deployment& deployment, Shape shape, std::uint32_t version);
 
 }  // namespace ranpool::config

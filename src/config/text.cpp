@@ -11,6 +11,8 @@
 #include <numeric>
 #include <vector>
 
+#include "base/random.h"
+
 namespace ranpool::config::text {
 namespace {
 
@@ -124,6 +126,12 @@ std::string suggestion(std::string_view name, std::span<const std::string> names
   }
   if (neighbours.empty()) return suggestion(name.substr(0, name.find('.')), names);
   return fmt::format("expected one of: {}", fmt::join(neighbours, ", "));
+}
+
+std::uint64_t digest(std::string_view text) {
+  std::uint64_t sum = 0;
+  for (const char letter : text) sum = mix(sum, static_cast<unsigned char>(letter));
+  return sum;
 }
 
 }  // namespace ranpool::config::text

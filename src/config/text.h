@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -22,5 +23,8 @@ std::string quote(std::string_view text);
 std::string yaml_string(const std::string& text);
 /// "did you mean X?" if one of `names` is close to `name`, and otherwise the list of them.
 std::string suggestion(std::string_view name, std::span<const std::string> names);
+
+/// The same in every release.
+std::uint64_t digest(std::string_view text);
 
 }  // namespace ranpool::config::text

@@ -1,7 +1,8 @@
 #include "daemon/applied.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
+
+#include <thread>
 
 #include "base/error.h"
 #include "config/reading.h"
@@ -15,24 +16,50 @@ namespace {
 namespace fs = std::filesystem;
 using membership::Configuration;
 
+constexpr membership::Millis kBriefly(2000);
+
 std::int64_t epoch_in(const fs::path& folder) {
   return live::read_epoch(folder / kAddressBookFile).value_or(0);
 }
 
 // Nodes that share the folder may write at once, and a DU is two of them in one process.
 void write(const fs::path& file, const std::string& text) {
-  live::replace_file(file, text, std::to_string(gettid()));
+  live::replace_file(file, text, live::unique_writer());
 }
 
 /// Nothing unless the map names a later one than `known`.
-std::optional<Configuration> later_in_store(const fs::path& folder,
-                                            const std::optional<Configuration>& known) {
+std::optional<Configuration> later_in_store(const fs::path& folder, const std::optional<Configuration>& known,
+                                            const std::stop_token& stop = {}) {
   const std::int64_t epoch = epoch_in(folder);
   if (epoch == 0) return std::nullopt;
-  const std::uint32_t named =
-      membership::configuration_named(membership::open_store(folder)->read({}), epoch);
-  if (named <= (known ? known->version : 0)) return std::nullopt;
-  return fetch_configuration(folder, epoch, named);
+  const protocol::Revision named =
+      membership::configuration_named(membership::open_store(folder)->read(stop), epoch);
+  if (named <= (known ? known->revision() : protocol::Revision{})) return std::nullopt;
+  Configuration later = fetch_configuration(folder, epoch, named, stop);
+  if (known) later.require_descent_from(*known);
+  return later;
+}
+
+// It may have been changed and put back, with a stop each time.
+bool has_newer_file(const fs::path& folder) {
+  std::error_code unknown;
+  return fs::last_write_time(folder / config::kDeploymentFile, unknown) >
+         fs::last_write_time(folder / kAppliedFile, unknown);
+}
+
+// A node that starts too far behind is safe, since its fingerprint differs. Its follower says what is wrong.
+std::optional<Configuration> later_if_at_hand(const fs::path& folder,
+                                              const std::optional<Configuration>& known) {
+  std::stop_source enough;
+  const std::jthread timer([&](const std::stop_token& answered) {
+    membership::pause_for(kBriefly, answered);
+    enough.request_stop();
+  });
+  try {
+    return later_in_store(folder, known, enough.get_token());
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace
@@ -50,46 +77,63 @@ std::optional<Configuration> read_applied(const fs::path& folder) {
   }
 }
 
-void save_applied(const fs::path& folder, const Configuration& configuration) {
-  const std::optional<Configuration> saved = read_applied(folder);
-  if (!saved || saved->version < configuration.version) write(folder / kAppliedFile, configuration.json());
+std::optional<Configuration> try_applied(const fs::path& folder) try {
+  return read_applied(folder);
+} catch (const InputError&) {
+  return std::nullopt;
 }
 
-Configuration fetch_configuration(const fs::path& folder, std::int64_t epoch, std::uint32_t version,
+void save_applied(const fs::path& folder, const Configuration& configuration) {
+  const std::optional<Configuration> saved = try_applied(folder);
+  if (!saved || (saved->revision() <= configuration.revision() && *saved != configuration))
+    write(folder / kAppliedFile, configuration.json());
+}
+
+Configuration fetch_configuration(const fs::path& folder, std::int64_t epoch, protocol::Revision least,
                                   const std::stop_token& stop) {
   const auto store = membership::open_configuration_store(folder);
   std::optional<Configuration> stored = configuration_of(*store, store->read(stop), epoch);
-  if (stored && stored->version >= version) return std::move(*stored);
+  if (stored && stored->revision() >= least) return std::move(*stored);
   throw InputError(
       fmt::format("{} lacks version {} of the configuration: run `ranpool pool apply` in a folder that the "
                   "pool runs from",
-                  store->name(), version));
+                  store->name(), least.version));
 }
 
 void take_applied(config::Deployment& deployment, const fs::path& folder, NodeId node) {
-  const std::optional<Configuration> saved = read_applied(folder);
+  const std::optional<Configuration> saved = try_applied(folder);
   const bool fits = !saved || saved->base == membership::base_of(deployment.settings);
-  if (saved && fits) saved->lay_over(deployment);
-  if (fits && (!node || std::ranges::binary_search(all_nodes(deployment.settings), node))) return;
-  if (const std::optional<Configuration> later = later_in_store(folder, saved)) {
-    later->lay_over(deployment);
+  config::Deployment by_copy = deployment;
+  if (saved && saved->version > 0 && fits) saved->lay_over(by_copy);
+  const bool may_do = fits && (!node || std::ranges::binary_search(all_nodes(by_copy.settings), node));
+  std::optional<Configuration> later;
+  if (!may_do || !saved || saved->pool_yaml != deployment_yaml(deployment) || has_newer_file(folder))
+    later = may_do ? later_if_at_hand(folder, saved) : later_in_store(folder, saved);
+  if (!later) {
+    // These say what is wrong with the copy, if anything.
+    if (const auto copy = saved ? saved : read_applied(folder); copy && copy->version > 0)
+      copy->lay_over(deployment);
+    return;
+  }
+  later->lay_over(deployment);
+  try {
     save_applied(folder, *later);
-  } else if (saved) {
-    saved->lay_over(deployment);
+  } catch (const std::system_error&) {
+    // A full disk must not keep a node from starting. The next start asks again.
   }
 }
 
 void take_newest(config::Deployment& deployment, const fs::path& folder) {
-  const std::optional<Configuration> saved = read_applied(folder);
-  const std::optional<Configuration> later = later_in_store(folder, saved);
-  if (const auto& newest = later ? later : saved) newest->lay_over(deployment);
+  const std::optional<Configuration> later = later_in_store(folder, try_applied(folder));
+  if (const auto newest = later ? later : read_applied(folder); newest && newest->version > 0)
+    newest->lay_over(deployment);
 }
 
 void furnish(const fs::path& folder) {
   if (std::error_code unknown;
       fs::exists(folder / kAddressBookFile, unknown) || !fs::exists(folder / membership::kEtcdFile, unknown))
     return;
-  const Configuration stored = fetch_configuration(folder, 0, 1);
+  const Configuration stored = fetch_configuration(folder, 0, {.version = 1});
   write(folder / kAppliedFile, stored.json());
   if (!fs::exists(folder / config::kDeploymentFile))
     write(folder / config::kDeploymentFile, stored.pool_yaml);

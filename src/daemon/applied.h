@@ -10,14 +10,16 @@ inline constexpr const char* kAppliedFile = "applied.json";
 
 /// Nothing if it has none, or an earlier pool has left it.
 std::optional<membership::Configuration> read_applied(const std::filesystem::path& folder);
+/// The same, but nothing also if it cannot be read.
+std::optional<membership::Configuration> try_applied(const std::filesystem::path& folder);
 /// Unless it has a later one. Throws std::system_error.
 void save_applied(const std::filesystem::path& folder, const membership::Configuration& configuration);
-/// The store's, which must be of that version at least.
+/// The store's, which must be that one or a later one.
 membership::Configuration fetch_configuration(const std::filesystem::path& folder, std::int64_t epoch,
-                                              std::uint32_t version, const std::stop_token& stop = {});
+                                              protocol::Revision least, const std::stop_token& stop = {});
 
-/// Lays the folder's copy over its deployment. It asks the store, and keeps the answer, only if that copy
-/// does not fit the folder or lacks `node`.
+/// Lays the folder's copy over its deployment. Unless that copy is of this very pool.yaml and has `node`,
+/// it first asks the store, and keeps the answer. It waits only briefly if the copy could do without one.
 void take_applied(config::Deployment& deployment, const std::filesystem::path& folder, NodeId node = {});
 /// The same for a command, which always asks the store, and keeps nothing.
 void take_newest(config::Deployment& deployment, const std::filesystem::path& folder);

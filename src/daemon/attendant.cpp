@@ -134,6 +134,10 @@ membership::FollowerThread Attendant::follow_map() {
     publish_spares(pool_map);
   };
   process.take_configuration = std::bind_front(&Attendant::take_configuration, this);
+  process.keep_configuration = [this](protocol::Revision named, const std::stop_token& stop) {
+    const bool has_turn = process_.memory.counters(process_.nodes.front()).get(node::Counter::sites_held) > 0;
+    keeper_.look(process_.editions.newest(), named, has_turn, stop);
+  };
   process.spares = never_joined(process_.book);
   if (process_.nodes.front().kind() == NodeKind::kUpper) process.turns = &process_.turns;
   for (auto& [id, counters, folder] : process.nodes) folder = process_.folder_ids.at(id);
@@ -142,8 +146,9 @@ membership::FollowerThread Attendant::follow_map() {
           std::move(process)};
 }
 
-const protocol::Settings& Attendant::take_configuration(std::uint32_t version, const std::stop_token& stop) {
-  const protocol::Settings& settings = process_.editions.take(version, stop);
+const protocol::Settings& Attendant::take_configuration(protocol::Revision least,
+                                                        const std::stop_token& stop) {
+  const protocol::Settings& settings = process_.editions.take(least, stop);
   publish_configuration();
   try {
     int shard = 0;

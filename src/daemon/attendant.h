@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/archivist.h"
+#include "daemon/configuration_keeper.h"
 #include "daemon/dealing.h"
 #include "daemon/editions.h"
 #include "daemon/joined.h"
@@ -67,7 +68,7 @@ class Attendant {
  private:
   Archivist::Limits history_limits() const;
   membership::FollowerThread follow_map();
-  const protocol::Settings& take_configuration(std::uint32_t version, const std::stop_token& stop);
+  const protocol::Settings& take_configuration(protocol::Revision least, const std::stop_token& stop);
   void welcome(const membership::PoolMap& pool_map);
   void publish_spares(const membership::PoolMap& pool_map) const;
   void publish_configuration() const;
@@ -82,6 +83,7 @@ class Attendant {
   std::map<std::string, std::int64_t> counters() const;
 
   Process process_;
+  ConfigurationKeeper keeper_{process_.options.folder, process_.nodes.front().kind()};
   live::Timebase timebase_;
   Nanos started_;
   std::atomic<Nanos> stop_asked_ = kNever;

@@ -2,13 +2,24 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "daemon/applied.h"
 
 namespace ranpool::daemon {
 
-const protocol::Settings& Editions::take(std::uint32_t version, const std::stop_token& stop) {
+const protocol::Settings& Editions::take(protocol::Revision least, const std::stop_token& stop) {
   const membership::Configuration stored =
-      fetch_configuration(folder_, at_start_.settings.epoch, version, stop);
+      fetch_configuration(folder_, at_start_.settings.epoch, least, stop);
+  if (const auto saved = try_applied(folder_); saved && saved->revision() < stored.revision())
+    stored.require_descent_from(*saved);
+  if (stored.stops != at_start_.settings.stops) {
+    // The next start must get by with the folder as it is now.
+    config::Deployment next_start = config::read_deployment(folder_);
+    stored.lay_over(next_start);
+    save_applied(folder_, stored);
+    must_restart_ = true;
+    throw InputError(fmt::format("version {} of the configuration takes a restart", stored.version));
+  }
   const protocol::Settings& last = editions_.empty() ? at_start_.settings : editions_.back().widest;
   config::Deployment next = newest();
   next.settings = last;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <stop_token>
 
@@ -20,7 +21,9 @@ class Editions {
       : folder_(folder), at_start_(at_start), known_map_(known_map), keys_(keys), news_(news) {}
 
   /// On the follower's thread. Throws if the store lacks that version, or the nodes cannot follow it.
-  const protocol::Settings& take(std::uint32_t version, const std::stop_token& stop);
+  const protocol::Settings& take(protocol::Revision least, const std::stop_token& stop);
+  /// It started without the store, and so missed a change that took a stop. Its folder now has that.
+  bool must_restart() const { return must_restart_; }
   const config::Deployment& newest() const { return editions_.empty() ? at_start_ : newest_; }
 
  private:
@@ -31,6 +34,7 @@ class Editions {
   live::News& news_;
   config::Deployment newest_;
   std::deque<protocol::Edition> editions_;
+  std::atomic<bool> must_restart_ = false;
 };
 
 }  // namespace ranpool::daemon

@@ -240,7 +240,8 @@ void NodeProcess::run_by_hand(const Runtime& runtime) {
     const Lingering lingering(
         stop_, memory_, nodes_, timebase, replaced, [&] { attendant.note_stop_asked(); },
         [&] {
-          return attendant.has_lost_card() || attendant.has_misplaced_servers() || attendant.has_moved();
+          return attendant.has_lost_card() || attendant.has_misplaced_servers() || attendant.has_moved() ||
+                 editions_.must_restart();
         });
     runtime.run(timebase, lingering.stop());
     is_replaced = lingering.are_replaced();
@@ -251,6 +252,8 @@ void NodeProcess::run_by_hand(const Runtime& runtime) {
   if (attendant.has_lost_card())
     throw std::runtime_error(
         "DPDK's device has been reset, or it or the interface under it has gone. Start again");
+  if (editions_.must_restart())
+    throw std::runtime_error("it has missed a `ranpool pool apply --stopped`, and has that now. Start again");
   if (attendant.has_moved())
     throw std::runtime_error("the pool map has given it another address. Start it there");
   if (attendant.has_misplaced_servers())

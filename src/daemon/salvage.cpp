@@ -5,7 +5,9 @@
 #include <sys/file.h>
 
 #include "base/error.h"
+#include "daemon/folder_id.h"
 #include "live/durable_file.h"
+#include "live/ownership.h"
 #include "spool/format.h"
 
 namespace ranpool::daemon {
@@ -41,8 +43,11 @@ Salvage salvage(const fs::path& from, const NodeOptions& heir, const protocol::S
   if (FileDisk::files_in(from).empty())
     throw InputError(from.string() + " has no spool files. Name one server's folder, such as spool/server-0");
   const fs::path into = spool_folder(heir);
-  require_writable_spool(heir);
+  const fs::path existing = require_writable_spool(heir);
   FileDisk::make_folder(fs::absolute(into));
+  // The folder above may be root's. The server has written its id itself.
+  for (fs::path made = fs::absolute(into); made != existing; made = made.parent_path())
+    live::hand_over(made, folder_id_file(heir.folder, heir.node));
   if (fs::equivalent(from, into))
     throw InputError(fmt::format("{} reads {} by itself when it starts", heir.node.name(), from.string()));
   // A server that starts meanwhile waits for this lock, and so never makes a file of the same number.

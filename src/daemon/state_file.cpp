@@ -16,6 +16,7 @@
 #include "daemon/folder.h"
 #include "daemon/preflight.h"
 #include "history/digest.h"
+#include "live/ownership.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -206,7 +207,7 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
   const std::vector<Need> needs = needs_of(role, book);
   const fs::path path = state_path(options);
   std::error_code not_made;
-  fs::create_directory(folder_of(options), not_made);
+  if (fs::create_directory(folder_of(options), not_made)) live::hand_over(folder_of(options));
   const live::Descriptor lock = lock_state(options);
 
   StateFile state;
@@ -223,7 +224,10 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
   try {
     if (not_made) throw std::system_error(not_made, "cannot make " + folder_of(options).string());
     state.file = open_or_throw(path, O_RDWR | O_CREAT);
-    if (!found.usable) stamp_for(book.epoch).write_to(state.file);
+    if (!found.usable) {
+      live::hand_over(path);
+      stamp_for(book.epoch).write_to(state.file);
+    }
     take_room(state.file, role, needs, path);
   } catch (const std::system_error& error) {
     if (!is_lack_of_room(error)) throw;

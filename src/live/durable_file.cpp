@@ -1,11 +1,19 @@
 #include "live/durable_file.h"
 
+#include <random>
+
 #include "history/file.h"
+#include "live/ownership.h"
 
 namespace ranpool::live {
 
 namespace fs = std::filesystem;
 using history::File;
+
+std::string unique_writer() {
+  std::random_device random;
+  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(random));
+}
 
 void sync_folder(const fs::path& folder) {
   try {
@@ -29,6 +37,7 @@ void replace_file(const fs::path& file, const std::function<std::string(const fs
   fs::remove(draft, ignored);
   try {
     const File out(draft, File::Mode::kReplace);
+    share(draft);
     const std::string text = text_for(draft);
     out.write(0, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
     out.sync();

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "history/file.h"
 #include "live/durable_file.h"
+#include "live/ownership.h"
 
 namespace ranpool::live {
 namespace {
@@ -95,7 +96,7 @@ void FileDisk::claim_folder() {
 void FileDisk::make_folder(const fs::path& folder) {
   if (fs::is_directory(folder)) return;
   make_folder(folder.parent_path());
-  fs::create_directory(folder);
+  if (fs::create_directory(folder)) hand_over(folder);
   sync_folder(folder.parent_path());
 }
 

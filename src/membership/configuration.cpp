@@ -12,7 +12,7 @@ namespace {
 using config::Shape;
 using protocol::Settings;
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 // Below what etcd takes by default.
 constexpr std::size_t kMostBytes = 1'400'000;
 
@@ -22,7 +22,10 @@ int whole_in(const Json& value, std::int64_t least, std::int64_t most) {
   return value.get<int>();
 }
 
-std::array<int, 7> numbers_of(const protocol::Carrier& its) {
+/// Its id follows them from format 2 on, and then its name.
+constexpr std::size_t kNumbersOfACell = 7;
+
+std::array<int, kNumbersOfACell> numbers_of(const protocol::Carrier& its) {
   return {its.prbs,
           its.numerology(),
           static_cast<int>(its.duplex),
@@ -35,14 +38,16 @@ std::array<int, 7> numbers_of(const protocol::Carrier& its) {
 Shape::Cell cell_of(const Json& list) {
   auto read = [&list, at = 0](int least, int most) mutable { return whole_in(list.at(at++), least, most); };
   return {{read(0, phy::kMaxPrbs), 15 << read(0, 1), static_cast<protocol::Duplex>(read(0, 1)),
-           1 << read(0, 2), read(1, 4), read(1, 4), static_cast<protocol::BlockCheck>(read(0, 1))},
+           1 << read(0, 2), read(1, 4), read(1, 4), static_cast<protocol::BlockCheck>(read(0, 1)),
+           list.size() > kNumbersOfACell + 1 ? list.at(kNumbersOfACell).get<protocol::CellId>() : 0},
           list.back().get<std::string>()};
 }
 
 Shape shape_in(const Json& document) {
   Shape shape{whole_in(document.at("servers"), 2, Settings::kMaxServers),
               whole_in(document.at("uppers"), 1, Settings::kMaxUppers),
-              {}};
+              {},
+              whole_in(document.value("carriers_per_site", Json(0)), 0, Settings::kMaxCarriersPerSite)};
   whole_in(document.at("sites").size(), 1, Settings::kMaxSites);
   for (const Json& site : document.at("sites")) {
     shape.sites.push_back({site.at("name").get<std::string>(),
@@ -64,7 +69,10 @@ Configuration Configuration::parse(const std::string& json, std::int64_t epoch) 
           id_of(document.at("base")),
           shape_in(document),
           document.at("pool.yaml").get<std::string>(),
-          document.at("network.yaml").get<std::string>()};
+          document.at("network.yaml").get<std::string>(),
+          document.value("applied_ns", std::int64_t{0}),
+          document.value("stops", 0U),
+          document.value("changed", decltype(changed){})};
 } catch (const Json::exception& error) {
   throw InputError(error.what());
 }
@@ -73,9 +81,14 @@ std::string Configuration::json() const {
   Json document{{"format", kFormat},        {"epoch_ns", epoch},           {"version", version},
                 {"base", text_of_id(base)}, {"servers", shape.servers},    {"uppers", shape.uppers},
                 {"pool.yaml", pool_yaml},   {"network.yaml", network_yaml}};
+  document["carriers_per_site"] = shape.carriers_per_site;
+  document.update({{"applied_ns", applied_ns}, {"stops", stops}, {"changed", changed}});
   for (const Shape::Site& site : shape.sites) {
     Json cells = Json::array();
-    for (const Shape::Cell& cell : site.cells) cells.emplace_back(numbers_of(cell)).push_back(cell.name);
+    for (const Shape::Cell& cell : site.cells) {
+      cells.emplace_back(numbers_of(cell)).push_back(cell.cell_id);
+      cells.back().push_back(cell.name);
+    }
     document["sites"].push_back({{"name", site.name},
                                  {"shard", site.shard},
                                  {"upper", site.upper},
@@ -100,6 +113,28 @@ void Configuration::lay_over(config::Deployment& deployment) const {
         version));
   }
   config::lay_over(deployment, shape, version);
+  deployment.settings.applied_ns = applied_ns;
+  deployment.settings.stops = stops;
+}
+
+void Configuration::require_descent_from(const Configuration& earlier) const try {
+  // A folder may have been edited by hand before the first change, and 0.7.0 gave no cell an id.
+  if (earlier.applied_ns != 0) config::require_descent(earlier.shape, shape);
+} catch (const InputError& error) {
+  throw InputError(fmt::format(
+      "version {} of the configuration was applied while the store lacked this folder's version {}: {}. Run "
+      "`ranpool pool apply` again, in this folder",
+      version, earlier.version, error.what()));
+}
+
+Configuration Configuration::founded_as(const config::Deployment& founding, std::string network_yaml) {
+  return {founding.settings.epoch,    0,
+          base_of(founding.settings), shape_of(founding),
+          deployment_yaml(founding),  std::move(network_yaml)};
+}
+
+config::Deployment Configuration::founding() const {
+  return config::parse_deployment(pool_yaml, fmt::format("the pool.yaml of version {}", version));
 }
 
 std::uint64_t base_of(const Settings& founding) {

@@ -35,6 +35,13 @@ std::uint32_t number(const Json& object, const char* key) {
   return found->get<std::uint32_t>();
 }
 
+protocol::Revision revision_named(const Json& map) {
+  if (!map.contains("configuration")) return {};
+  const Json applied = map.value("applied_ns", Json(0));
+  if (!applied.is_number_integer()) throw InputError("'applied_ns' must be a whole number");
+  return {applied.get<std::int64_t>(), number(map, "configuration")};
+}
+
 std::uint64_t id_of(const Json& text) {
   const std::string digits = text.is_string() ? text.get<std::string>() : "";
   std::uint64_t id = 0;

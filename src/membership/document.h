@@ -16,4 +16,7 @@ std::uint32_t number(const Json& object, const char* key);
 std::uint64_t id_of(const Json& text);
 std::string text_of_id(std::uint64_t id);
 
+/// The configuration that a map names.
+protocol::Revision revision_named(const Json& map);
+
 }  // namespace ranpool::membership

@@ -84,6 +84,8 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
     MapStore::Stored stored = store_->read(stop);
     follow_configuration(stored, stop);
     PoolMap pool_map = pool_map_of(*store_, stored, *settings_);
+    if (process_.keep_configuration)
+      process_.keep_configuration(configuration_named(stored, settings_->epoch), stop);
     pool_map.leave_out(process_.spares);
     if (obeyed_ && pool_map.version() <= obeyed_->version() && pool_map.members() != obeyed_->members()) {
       return give_up(
@@ -103,8 +105,8 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
 }
 
 void Follower::follow_configuration(const MapStore::Stored& map, const std::stop_token& stop) {
-  const std::uint32_t named = configuration_named(map, settings_->epoch);
-  if (named <= settings_->version || !process_.take_configuration) return;
+  const protocol::Revision named = configuration_named(map, settings_->epoch);
+  if (named <= settings_->revision() || !process_.take_configuration) return;
   const PoolMap before(*settings_);
   settings_ = &process_.take_configuration(named, stop);
   keeper_.set_settings(*settings_);

@@ -33,8 +33,10 @@ class Follower {
     /// An upper node's.
     node::Turns* turns = nullptr;
     /// Gives the nodes that version of the configuration or a later one, whose settings outlive the follower.
-    std::function<const protocol::Settings&(std::uint32_t version, const std::stop_token&)>
+    std::function<const protocol::Settings&(protocol::Revision least, const std::stop_token&)>
         take_configuration = {};
+    /// Called at each look that finds a map of this pool, with the configuration that it names.
+    std::function<void(protocol::Revision named, const std::stop_token&)> keep_configuration = {};
   };
 
   /// `settings`, the known map and the turns outlive it.

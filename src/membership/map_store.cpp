@@ -78,11 +78,11 @@ Stores open_stores(const std::filesystem::path& folder, const protocol::Settings
           own(".adoptions")};
 }
 
-std::uint32_t configuration_named(const MapStore::Stored& map, std::int64_t epoch) try {
-  if (!map.text || map.text->find("\"configuration\"") == std::string::npos) return 0;
-  return number(parse_document(*map.text, UINT32_MAX, {.epoch = epoch}), "configuration");
+protocol::Revision configuration_named(const MapStore::Stored& map, std::int64_t epoch) try {
+  if (!map.text || map.text->find("\"configuration\"") == std::string::npos) return {};
+  return revision_named(parse_document(*map.text, UINT32_MAX, {.epoch = epoch}));
 } catch (const InputError&) {
-  return 0;
+  return {};
 }
 
 TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,

@@ -66,7 +66,7 @@ PoolMap pool_map_of(const MapStore& store, const MapStore::Stored& stored,
 
 /// The version of the configuration that it takes to read the map. 0 also for one that is damaged, or another
 /// pool's.
-std::uint32_t configuration_named(const MapStore::Stored& map, std::int64_t epoch);
+protocol::Revision configuration_named(const MapStore::Stored& map, std::int64_t epoch);
 
 /// Applies `change` to the newest map and stores it as the next version, from the start again whenever
 /// another writer comes first. Returns the map as it then stands. Writes nothing if nothing changes.

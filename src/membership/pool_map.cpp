@@ -41,7 +41,7 @@ PoolMap::PoolMap(const protocol::Settings& settings, const std::string& json) : 
                                  settings.sites));
   }
   version_ = number(document, "version");
-  if (document.contains("configuration")) configuration_ = number(document, "configuration");
+  configuration_ = revision_named(document);
   if (!document["nodes"].is_object()) throw InputError("'nodes' must give nodes with their states");
   for (const auto& [name, value] : document["nodes"].items()) {
     const auto* state = std::ranges::find(kStateNames, value.is_string() ? value.get<std::string>() : "");
@@ -90,8 +90,9 @@ std::string PoolMap::json() const {
                    {"sites", settings_->sites}, {"nodes", nodes},      {"since", Ordered::object()}};
   if (settings_->epoch != 0) document["epoch_ns"] = settings_->epoch;
   // Whoever reads it must know the nodes that its writer knows.
-  if (const std::uint32_t named = std::max(configuration_, settings_->version))
-    document["configuration"] = named;
+  const protocol::Revision named = std::max(configuration_, settings_->revision());
+  if (named.version != 0) document["configuration"] = named.version;
+  if (named.applied_ns != 0) document["applied_ns"] = named.applied_ns;
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, version] : called_) document["called"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();

@@ -44,7 +44,7 @@ class PoolMap {
   /// says of when nodes went may be too early, so that is moved to the next version too.
   void advance_to(std::int64_t known);
   /// Has all nodes take the settings' version of the configuration.
-  void name_configuration() { configuration_ = std::max(configuration_, settings_->version); }
+  void name_configuration() { configuration_ = std::max(configuration_, settings_->revision()); }
   State state(NodeId node) const;
   /// A change for the next version.
   void set(NodeId node, State state);
@@ -81,7 +81,7 @@ class PoolMap {
  private:
   const protocol::Settings* settings_;
   std::int64_t version_ = 0;
-  std::uint32_t configuration_ = 0;
+  protocol::Revision configuration_;
   std::map<NodeId, State> exceptions_;         ///< all but those that are in
   std::map<NodeId, node::MapVersion> since_;   ///< of all that were ever added or removed
   std::map<NodeId, node::MapVersion> called_;  ///< of servers that were ever put back into service

@@ -89,7 +89,7 @@ std::optional<PoolMap> TurnKeeper::replace_folders(const Folders& folders, const
   const MapStore::Stored stored = stores_.map->read(stop);
   const PoolMap before = after = pool_map_of(*stores_.map, stored, *settings_);
   // A write would name a configuration that the restored store does not have, until it is applied again.
-  if (has_forgotten(before) && configuration_named(stored, settings_->epoch) < settings_->version)
+  if (has_forgotten(before) && configuration_named(stored, settings_->epoch) < settings_->revision())
     return std::nullopt;
   place(folders, after, book);
   if (after == before || stores_.map->replace(stored, after.json(), stop)) return after;

@@ -9,6 +9,7 @@
 #include <iomanip>
 
 #include "base/error.h"
+#include "live/ownership.h"
 #include "live/system.h"
 
 namespace ranpool::ops {
@@ -82,6 +83,8 @@ void KeyFile::write(const fs::path& file) const {
   if (struct stat old = {}; stat(file.c_str(), &old) == 0) {
     live::checked(fchown(out.number(), old.st_uid, old.st_gid), what);
     live::checked(fchmod(out.number(), old.st_mode & (S_IRWXU | S_IRWXG)), what);
+  } else {
+    live::hand_over(draft);
   }
   live::checked(::write(out.number(), text.data(), text.size()) == std::ssize(text) ? 0 : -1, what);
   live::checked(fsync(out.number()), what);

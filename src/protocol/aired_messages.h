@@ -20,7 +20,7 @@ struct Aired {
   /// How many a site remembers.
   static constexpr Slot kSlots = 64;
   Slot slot = 0;
-  std::uint16_t carriers = 0;  ///< a bit for each
+  std::uint16_t carriers = 0;  ///< a bit for each that aired what the asker had handed in
   constexpr auto fields() { return std::tie(slot, carriers); }
 };
 

@@ -18,7 +18,7 @@ struct BitSequence {
   std::uint16_t eaxc = 0;   ///< eCPRI's PC_ID: the carrier's index in its site
   std::uint16_t grain = 0;  ///< eCPRI's SEQ_ID: where the part starts
   std::uint32_t total = 0;  ///< the string's length
-  RunId run = 0;            ///< from the Submission. A site airs only what names its present run
+  RunId run = 0;            ///< from the Submission. A site airs only what names its run_in_cell
   constexpr auto fields() { return std::tie(eaxc, grain, total, run); }
 };
 

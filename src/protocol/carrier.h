@@ -13,6 +13,9 @@ constexpr char tdd_letter(Direction direction) { return direction == Direction::
 /// What shows that a block is intact: the pool's 64 bits at its end, or only 3GPP's CRC.
 enum class BlockCheck : std::uint8_t { kPool, kCrc };
 
+/// Tells apart the cells that have one carrier's number in turn. A pool's first cells have 0.
+using CellId = std::uint32_t;
+
 /// What one carrier is like, and how its slots lie on the pool's clock.
 ///
 /// A `Slot` counts the pool's ticks of 0.5 ms, whatever the carrier. A slot at 15 kHz lasts for two of them.
@@ -27,6 +30,8 @@ struct Carrier {
   int ul_layers = 1;             ///< the most that a block has
   int dl_layers = 1;
   BlockCheck block_check = BlockCheck::kPool;
+  CellId cell_id =
+      0;  ///< changes when the cell is removed or another takes its number, and not with its width
 
   /// 3GPP's mu.
   constexpr int numerology() const { return scs_khz == 15 ? 0 : 1; }

@@ -31,7 +31,7 @@ struct Context {
   /// The process's configuration, if it is later than `settings`.
   const Edition* later_edition() const {
     const Edition* newest = settings.may_grow ? host.known_map().edition() : nullptr;
-    return newest != nullptr && newest->exact.version > settings.version ? newest : nullptr;
+    return newest != nullptr && newest->exact.revision() > settings.revision() ? newest : nullptr;
   }
   /// Changes `settings`. All that was sized by them must follow in the same turn.
   void adopt(const Settings& later);

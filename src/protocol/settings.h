@@ -47,6 +47,13 @@ enum class PlantedBug : std::uint8_t {
   kTrustSuccessor,   ///< a run is settled as soon as it is replaced (OWN_SEAL); hides a loss
 };
 
+/// Orders a pool's configurations. Their versions alone would not, since a restored store gives one twice.
+struct Revision {
+  std::int64_t applied_ns = 0;  ///< on the wall clock. 0 for a pool's first, and for those of 0.7.0
+  std::uint32_t version = 0;
+  auto operator<=>(const Revision&) const = default;
+};
+
 /// What all nodes of one pool agree on. The defaults are Kestrel Mobile's network.
 struct Settings {
   static constexpr int kMaxCarriersPerSite = 12;
@@ -68,6 +75,9 @@ struct Settings {
   /// it has. Nodes of different versions work together, so what they must agree on is worked out from those.
   std::uint32_t version = 0;
   std::shared_ptr<const Settings> founding;
+  std::int64_t applied_ns = 0;
+  /// How many of those changes took a stop. Nodes from either side of one do not work together.
+  std::uint32_t stops = 0;
   /// The node follows later versions while it runs. See protocol::Edition.
   bool may_grow = false;
 
@@ -143,6 +153,7 @@ struct Settings {
   SoftState soft_state = SoftState::kSamples;
   PlantedBug planted_bug = PlantedBug::kNone;
 
+  Revision revision() const { return {applied_ns, version}; }
   const Settings& as_founded() const { return founding ? *founding : *this; }
   /// For a table that several threads use, and that so cannot grow.
   int most_servers() const { return may_grow ? kMaxServers : servers; }

@@ -15,9 +15,11 @@ Slot beyond_gate(const protocol::Context& context) {
 
 }  // namespace
 
-DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, const Run& run,
-                           const Turnover& turnover, Radio& radio)
+DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::Settings& told,
+                           const protocol::ClockCheck& clock, const Run& run, const Turnover& turnover,
+                           Radio& radio)
     : context_(context),
+      told_(&told),
       clock_(clock),
       run_(run),
       turnover_(turnover),
@@ -65,15 +67,23 @@ bool DownlinkGate::on_bit_sequence(Gathering& slot, Bytes payload) {
   protocol::BitSequence header;
   if (!reader.get(header) || header.eaxc >= context_.settings.carriers_per_site) return false;
   // What was meant for an earlier run may have been aired by it, whatever this one's clock says.
-  if (header.run != run_.id() && !context_.planted(protocol::PlantedBug::kIgnoreSiteBoot)) return true;
+  if (!context_.planted(protocol::PlantedBug::kIgnoreSiteBoot)) {
+    if (header.run != run_in(header.eaxc)) return true;
+    slot.runs[header.eaxc] = header.run;
+  }
   return slot.carriers[header.eaxc].add(context_.arena, header, reader.rest());
 }
 
 bool DownlinkGate::answer(const node::Datagram& datagram) {
   using protocol::Aired;
+  using protocol::Cells;
   // One that has handed the site over still asks about its last slots.
   if (datagram.envelope.from.kind() != NodeKind::kUpper || datagram.messages.empty()) return false;
-  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+  const std::uint32_t asker = protocol::submitter_of(datagram.envelope.boot);
+  Cells cells;
+  const bool good = fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    if (type == Cells::kType)
+      return protocol::for_each_entry<Cells>(payload, [&](const Cells& said) { cells = said; });
     // One to a datagram, so that the answer is bounded too.
     if (type != protocol::AskAired::kType || payload.size() != wire_size<protocol::AskAired>()) return false;
     return protocol::for_each_entry<protocol::AskAired>(payload, [&](const protocol::AskAired& ask) {
@@ -81,11 +91,15 @@ bool DownlinkGate::answer(const node::Datagram& datagram) {
       missing_.on_question(ask);
       const Slot oldest = beyond_gate(context_) - Aired::kSlots;
       for (Slot slot = std::max({ask.first, first_slot_, oldest}); gate_.passed(slot); ++slot) {
-        if (doubted_[slot] != slot) answers_.add(aired_[slot].slot == slot ? aired_[slot] : Aired{slot});
+        const bool is_askers = aired_[slot].slot == slot && aired_[slot].submitter == asker;
+        if (doubted_[slot] != slot)
+          answers_.add(is_askers ? Aired{slot, aired_[slot].carriers} : Aired{slot});
       }
       answers_.flush();
     });
   });
+  if (good) turnover_.on_cells(datagram.envelope.boot, cells);
+  return good;
 }
 
 Nanos DownlinkGate::on_time() {
@@ -95,10 +109,12 @@ Nanos DownlinkGate::on_time() {
     missing_.on_gate(slot);
     Gathering& gathering = slots_[slot];
     if (!gathering.context || gathering.context->slot != slot) return;
-    const bool may_air =
-        turnover_.may_air(*gathering.context) || context_.planted(protocol::PlantedBug::kIgnoreSiteBoot);
-    const int carriers = may_air ? context_.settings.carriers_per_site : 0;
-    for (int eaxc = 0; eaxc < carriers; ++eaxc) air(slot, eaxc, gathering.carriers[eaxc].whole());
+    const bool may_air = turnover_.may_air(*gathering.context);
+    for (int eaxc = 0; eaxc < context_.settings.carriers_per_site; ++eaxc) {
+      if ((may_air && gathering.runs[eaxc] == run_in(eaxc)) ||
+          context_.planted(protocol::PlantedBug::kIgnoreSiteBoot))
+        air(*gathering.context, eaxc, gathering.carriers[eaxc].whole());
+    }
     has_lost_part_ |=
         std::ranges::any_of(gathering.carriers, [](const auto& one) { return one.is_partial(); });
     gathering = {};
@@ -106,7 +122,7 @@ Nanos DownlinkGate::on_time() {
 }
 
 bool DownlinkGate::read_sections(Slot slot, CarrierId carrier, Bytes encoded) {
-  protocol::DownlinkSlot rules(context_.settings, carrier, slot);
+  protocol::DownlinkSlot rules(*told_, carrier, slot);
   sections_.clear();
   DownlinkSection section;
   for (WireReader reader(encoded); !reader.rest().empty(); sections_.push_back(section)) {
@@ -118,9 +134,12 @@ bool DownlinkGate::read_sections(Slot slot, CarrierId carrier, Bytes encoded) {
   return true;
 }
 
-void DownlinkGate::air(Slot slot, int eaxc, Bytes encoded) {
+void DownlinkGate::air(const protocol::SlotContext& of, int eaxc, Bytes encoded) {
   if (encoded.empty()) return;
-  if (!read_sections(slot, carrier_of(eaxc), encoded)) return context_.count(Counter::bad_messages);
+  const Slot slot = of.slot;
+  // An application that has another version of the configuration may rightly take the cell to be wider.
+  if (!read_sections(slot, carrier_of(eaxc), encoded))
+    return context_.count(context_.may_be_behind() ? Counter::slots_unsupported : Counter::bad_messages);
   if (!radio_.prepare(sections_)) return context_.count(Counter::slots_unsupported);
   // Once the slot is over, what was meant for it is stale. The site may be held up at any instant.
   const auto is_over = [&] { return clock_.latest_time() >= slot_end(slot); };
@@ -130,7 +149,7 @@ void DownlinkGate::air(Slot slot, int eaxc, Bytes encoded) {
   RANPOOL_INVARIANT(context_, "no slot airs before its gate", context_.now >= gate_.time_of(slot));
   radio_.transmit(carrier_of(eaxc), slot, sections_);
   if (is_over()) doubted_[slot] = slot;
-  if (aired_[slot].slot != slot) aired_[slot] = {slot};
+  if (aired_[slot].slot != slot) aired_[slot] = {{slot}, of.submitter};
   aired_[slot].carriers |= 1 << eaxc;
   context_.count(Counter::slots_aired);
 }

@@ -4,6 +4,7 @@
 
 #include "history/events.h"
 #include "phy/phy.h"
+#include "protocol/cells.h"
 #include "ru/fapi.h"
 
 namespace ranpool::ru {
@@ -95,6 +96,8 @@ class Mac {
   /// All users leave. No block is open.
   virtual void dismiss_users() = 0;
 
+  /// No block should start in a cell that the application takes for another. Said again and again.
+  virtual void on_upper_cells(const protocol::Cells& /*cells*/) {}
   /// While the cells are barred, no user comes or goes, and plans hold only blocks that were planned before.
   virtual void set_barred(bool barred) = 0;
   /// Whether any block has been planned and not yet acknowledged.

@@ -25,7 +25,7 @@ class RadioUnit final : public node::Node {
         chooser_(context_, custody_.roll(), examiner_),
         uplink_(context_, mac, radio, chooser_, custody_),
         clock_(context_),
-        gate_(context_, clock_, custody_.run(), custody_.turnover(), radio),
+        gate_(context_, settings, clock_, custody_.run(), custody_.turnover(), radio),
         drain_(context_, mac, custody_),
         ticks_(context_.timing.plan_sent, 1),
         tell_(std::move(tell)),
@@ -67,7 +67,10 @@ class RadioUnit final : public node::Node {
     const Edition* due = held_.tick();
     if (due == nullptr || have_same_carriers(*told_, due->exact, site, site + 1)) return;
     told_ = &due->exact;
-    if (tell_) return tell_(*due);
+    if (tell_) {
+      gate_.follow(due->exact);
+      return tell_(*due);
+    }
     context_.host.log(true,
                       context_.self.name() +
                           " has other carriers now, which its program takes only at a start. Restart it");

@@ -24,6 +24,10 @@ class Turnover {
   void on_reached(const protocol::BlockId& block);
   /// It gives the place to a new user.
   void on_vacancy(const protocol::BlockId& first);
+  /// Any upper node may say which cells its application has, and only the site's own is heeded.
+  void on_cells(Boot upper, const protocol::Cells& cells) const {
+    if (upper == upper_) mac_.on_upper_cells(cells);
+  }
   /// Whether the upper node has answered for every place.
   bool is_informed() const { return in_doubt_ == 0; }
   /// Not from an upper node that may take another user for the present one, as after a restore.

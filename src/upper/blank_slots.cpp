@@ -1,6 +1,7 @@
 #include "upper/blank_slots.h"
 
 #include "node/carrier_counters.h"
+#include "protocol/cells.h"
 
 namespace ranpool::upper {
 namespace {
@@ -53,6 +54,9 @@ void BlankSlots::tick() {
   asked_ = now;
   ask_.first = is_due ? unanswered_.front().slot : ask_.newest + 1;
   outbox_.add(ask_);
+  if (const auto cells = protocol::Cells::of(context_.settings, outbox_.to().index());
+      cells != protocol::Cells{})
+    outbox_.add(cells);
   outbox_.flush();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/slot_ring.h"
 #include "node/carrier_counters.h"
+#include "protocol/cells.h"
 #include "protocol/clock_check.h"
 #include "protocol/subject.h"
 #include "upper/submission.h"
@@ -100,6 +101,7 @@ class Endpoint final : public node::Node {
     if (const Edition* later = context_.later_edition()) {
       Settings with_nodes = now;
       with_nodes.version = later->exact.version;
+      with_nodes.applied_ns = later->exact.applied_ns;
       with_nodes.servers = later->exact.servers;
       with_nodes.uppers = later->exact.uppers;
       with_nodes.site_uppers = later->exact.site_uppers;
@@ -370,6 +372,7 @@ class Endpoint final : public node::Node {
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
       if (carriers[submission.eaxc].empty()) continue;
+      submission.run = run_in_cell(site.run(), context_.settings.carrier(index, submission.eaxc).cell_id);
       servers_.to(pair.owner, index).add_with(submission, carriers[submission.eaxc]);
       servers_.to(pair.standby, index).add_with(submission, carriers[submission.eaxc]);
     }

@@ -230,6 +230,17 @@ TEST_F(Gate, WhatTheRadioCannotSendIsBlankAndIsToldAsSuch) {
   EXPECT_EQ(stage.sent<protocol::Aired>().at(0).carriers, 0);
 }
 
+TEST_F(Gate, AnUpperNodeIsNotToldThatAnothersSlotWasItsOwn) {
+  send(packets());
+  EXPECT_EQ(aired(), right);
+  stage.say({kUpper}, kSite, protocol::AskAired{kSlot});
+  EXPECT_EQ(stage.sent<protocol::Aired>().at(0).carriers, 2);
+  stage.log.clear();
+  stage.say({kUpper, 2}, kSite, protocol::AskAired{kSlot});
+  EXPECT_EQ(stage.sent<protocol::Aired>().at(0).slot, kSlot);
+  EXPECT_EQ(stage.sent<protocol::Aired>().at(0).carriers, 0);
+}
+
 TEST_F(Gate, WhatWasMeantForAnotherRunIsNotAired) {
   for (const RunId run : {RunId{0}, RunId{2}, kRun + (RunId{1} << 63)})
     send(packets({.context = {kSlot + 1, 1}, .run = run}));

@@ -56,7 +56,10 @@ protocol::CheckedPusch check_pdu(const phy::UplinkCarrier& carrier, Slot slot, c
 FapiMac::State::State(const Settings& settings, SurvivingLayout&& layout)
     : log(layout.take<UndoLog::State>()),
       windows(layout.take<UeWindow>(settings.users_per_site())),
-      size(layout.size()) {}
+      cells(layout.take<std::uint64_t>()),
+      size(layout.size()) {
+  static_assert(sizeof(UndoLog::State) % sizeof(UeWindow) == 16, "`cells` must not add to the size");
+}
 
 template <typename Change>
 void FapiMac::edit(UserId user, Change&& change) {
@@ -78,6 +81,7 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
       counters_(counters),
       site_(site),
       ues_(state.windows.size()),
+      cells_(deployment.settings, index, state.cells.front(), has_served),
       requests_(deployment.settings.carriers_per_site),
       has_lost_state_(site.has_kept_ues() && !has_served) {
   request_.reserve(Settings::kMaxBlocksPerPlan);
@@ -96,11 +100,15 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
     // A UE that has sent nothing may have had downlink.
     if (!kept && (has_served || count_of(own.next()) > 0)) edit(user, std::mem_fn(&UeWindow::leave));
     if (own.has_ended()) endings_.push_back({user});
+    // A cell that 0.7.0 removed has kept its id.
+    if (own.blocks > 0 && settings_->prbs_of(settings_->carrier_of(user)) == 0)
+      cells_.set_former(index_of(user), true);
   }
 }
 
 void FapiMac::follow(const Settings& settings) {
   settings_ = &settings;
+  cells_.follow(settings);
   most_prbs_ = protocol::most_block_prbs(settings);
 }
 
@@ -128,7 +136,8 @@ FapiMac::Requests& FapiMac::requests(UserId user) {
 bool FapiMac::may_start(UserId ue) const {
   const UeWindow& own = window(ue);
   return !barred_ && own.stage == UeWindow::Stage::kAttached && own.blocks < Settings::kWindow &&
-         ru::has_numbers_left(own.next());
+         ru::has_numbers_left(own.next()) && !cells_.is_former(index_of(ue)) &&
+         cells_.is_agreed(index_of(ue));
 }
 
 bool FapiMac::is_safe(UserId ue) const {
@@ -207,6 +216,24 @@ std::string_view FapiMac::fault_of_block(const PuschPdu& pdu, const phy::Pusch& 
   return pdu.whole ? in_words(*fault)
                    : "a block keeps its rb_size and mcs_index, or has others that give the same size and "
                      "base graph";
+}
+
+bool FapiMac::is_void(UserId user) const {
+  return window(user).has_ended() || cells_.is_former(index_of(user)) || ues_[index_of(user)].has_lost_cell;
+}
+
+// Acknowledged blocks must not wait behind one that nobody will send again. And whoever has the place when
+// the application hears of a new cell is of the last one to it, so that UE leaves too.
+void FapiMac::release_former_ues() {
+  for (std::size_t place = 0; place < ues_.size(); ++place) {
+    const auto user = static_cast<UserId>(first_user_ + place);
+    if (!cells_.is_former(place) || window(user).stage != UeWindow::Stage::kAttached) continue;
+    const bool is_last =
+        is_serving() && (cells_.is_agreed(place) || settings_->prbs_of(settings_->carrier_of(user)) == 0);
+    if ((!is_last && window(user).blocks == 0) || !release(user)) continue;
+    ues_[place].has_lost_cell = true;
+    cells_.set_former(place, !is_last);
+  }
 }
 
 void FapiMac::tell_ends(Slot slot) {
@@ -288,8 +315,7 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
       protocol::uplink_carrier(settings, settings.carrier_of(pdu.ue)), slot, pdu, transmission_of(pdu));
   const phy::Pusch& pusch = checked.pusch;
   std::string_view fault = fault_of_allocation(checked);
-  // The MAC cannot know yet that its UE's numbers are void.
-  if (fault.empty() && window(pdu.ue).has_ended()) return indicate(slot, pdu, TbCrcStatus::kRefused);
+  if (fault.empty() && is_void(pdu.ue)) return indicate(slot, pdu, TbCrcStatus::kRefused);
   if (fault.empty()) fault = fault_of_block(pdu, pusch);
   if (!fault.empty()) return site_.error_indication(slot, pdu, fault);
   Process& open = process(pdu.ue, pdu.seq);
@@ -326,6 +352,7 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
 std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   plan_.clear();
   tell_ends(slot);
+  if (cells_.has_former_ues()) release_former_ues();
   const Settings& settings = *settings_;
   const auto has_uplink = [&](int index) {
     return settings.carries(settings.carrier_of(first_user_) + index, Direction::kUplink, slot);
@@ -336,7 +363,7 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
     any = any || has_uplink(index);
   }
   if (slot < 0 || !any) return {};
-  credit_.is_serving = !barred_ && counters_.get(node::Counter::joining) == 0;
+  credit_.is_serving = is_serving();
   spare_credit_ = credit_.antenna_prbs;
   had_credit_to_spare_ = false;
   site_.credit_indication(slot, credit_);

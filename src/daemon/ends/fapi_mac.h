@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "config/deployment.h"
+#include "daemon/ends/cell_change.h"
 #include "daemon/ends/ue_window.h"
 #include "daemon/state/layout.h"
 #include "daemon/state/undo_log.h"
@@ -29,6 +30,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
 
     std::span<UndoLog::State> log;
     std::span<UeWindow> windows;
+    std::span<std::uint64_t> cells;  ///< CellChange's. Zeroed padding before 0.7.1
     std::size_t size;
   };
 
@@ -61,12 +63,15 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::span<const UserId> departures() const override { return departures_; }
   void on_vacancy(UserId user, Seq first, Slot from) override;
   void dismiss_users() override;
+  void on_upper_cells(const protocol::Cells& cells) override { cells_.on_upper_cells(cells); }
   void set_barred(bool barred) override;
   bool has_open_blocks() const override;
 
   /// The PDU that the transmission was made from, while it is open.
   fapi::PuschPdu pdu_at(const phy::Pusch& pusch) const;
-  bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next(); }
+  bool is_open(const fapi::PuschPdu& pdu) const {
+    return pdu.seq < window(pdu.ue).next() && !cells_.is_former(index_of(pdu.ue));
+  }
   /// At a stop: tells the MAC that each open PDU is missed, and returns how many UEs are not safe.
   std::size_t finish();
   /// The site has other carriers from its next plan on. They outlive it.
@@ -99,8 +104,9 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     Slot scheduled = kNoSlot;
     Seq safe = 0;
     bool ended_safely = false;
-    UeWindow at_start{};       ///< of this life, if the MAC has kept the UE
-    std::uint64_t retold = 0;  ///< a bit for each process whose ACK from before that has been told again
+    bool has_lost_cell = false;  ///< and was released for that, which the MAC hears only at its end
+    UeWindow at_start{};         ///< of this life, if the MAC has kept the UE
+    std::uint64_t retold = 0;    ///< a bit for each process whose ACK from before that has been told again
     std::array<Process, protocol::Settings::kWindow> processes;
     std::vector<Indication> untold;  ///< by slot, unless the site takes any order
   };
@@ -131,6 +137,10 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::size_t index_of(UserId user) const;
   Requests& requests(UserId user);
   bool is_on_air(UserId user) const;
+  bool is_serving() const { return !barred_ && counters_.get(node::Counter::joining) == 0; }
+  /// Whether the UE has gone, though the MAC cannot know yet.
+  bool is_void(UserId user) const;
+  void release_former_ues();
   void tell_ends(Slot slot);
   /// The UE's open blocks below this one hold up a later block, a new one or a drain.
   Seq awaited_until(UserId user);
@@ -163,6 +173,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   node::Counters& counters_;
   fapi::Site& site_;
   std::vector<Ue> ues_;
+  CellChange cells_;
   std::vector<fapi::PuschPdu> request_;
   fapi::Credit credit_;
   int spare_credit_ = 0;  ///< what the last request's retransmissions have left of its `antenna_prbs`

@@ -49,7 +49,7 @@ std::optional<int> first_uppers(const fs::path& folder) {
 void write_deployment(const fs::path& folder, const Scenario& scenario) {
   // Nodes that share the folder may be starting.
   live::replace_file(folder / config::kDeploymentFile, with_heading(deployment_yaml(scenario)),
-                     std::to_string(getpid()));
+                     live::unique_writer());
 }
 
 Scenario read_configured(const fs::path& folder) {
@@ -76,7 +76,7 @@ void note_uppers(const fs::path& folder, const Scenario& scenario) {
   if (first_uppers(folder)) return;
   live::replace_file(folder / kFirstUppersFile,
                      fmt::format("{} {}\n", epoch_in(folder), scenario.settings.uppers),
-                     std::to_string(getpid()));
+                     live::unique_writer());
 }
 
 void require_first_uppers(const fs::path& folder, const Scenario& scenario) {

@@ -55,10 +55,10 @@ void MapClient::start(node::Counters& counters, node::FolderId folder) {
   membership::Follower::Process process{
       {{id_, &counters, folder}}, &*known_map_, [this](NodeId node) -> node::Duty& { return duty(node); }};
   process.spares = spares;
-  process.take_configuration = [this](std::uint32_t version,
+  process.take_configuration = [this](protocol::Revision least,
                                       const std::stop_token&) -> const protocol::Settings& {
-    known_map_->publish(log_.growth.edition(saved_ = version));
-    return log_.growth.settings(version);
+    known_map_->publish(log_.growth.edition(saved_ = least.version));
+    return log_.growth.settings(least.version);
   };
   if (id_.kind() == NodeKind::kUpper) process.turns = &*turns_;
   follower_.emplace(*settings_, stores_, std::move(process));

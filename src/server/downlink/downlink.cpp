@@ -57,7 +57,6 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     slot.site = site;
     slot.slot = submission.slot;
     slot.submitter = submitter;
-    slot.run = submission.run;
     slot.partner = submission.pair.other_than(context.self);
     slot.is_owner = submission.pair.owner == context.self;
     // An owner that was silent before the slot was handed in, to the site too, has not lent the site's share.
@@ -69,11 +68,12 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
       slot.carriers = {context.arena, static_cast<std::size_t>(carriers)};
     }
   }
-  if (slot.taken || slot.submitter != submitter || slot.run != submission.run) return true;
+  if (slot.taken || slot.submitter != submitter) return true;
   if (!blocks.empty() && !slot.carriers.empty() && !slot.carriers[submission.eaxc].blocks) {
     // The owner is about to step through the blocks, of which most are small. The standby seldom has to.
     if (slot.is_owner) prefetch(blocks.first(std::min(blocks.size(), kSmallBlocksBytes)));
     slot.carriers[submission.eaxc].blocks = context.keep(datagram, blocks);
+    slot.carriers[submission.eaxc].run = submission.run;
     --slot.missing;
   }
   if (slot.missing > 0) return true;
@@ -151,12 +151,12 @@ void Downlink::encode(OpenSlot& slot) {
     Carrier& carrier = slot.carriers[eaxc];
     if (!carrier.admitted) continue;
     const std::size_t size = job->task_count == 1 ? memory.size() : carrier.link_bytes + spare;
-    *next++ = {carrier.blocks, memory.first(size), carrier.encoded_bytes, static_cast<std::uint8_t>(eaxc)};
+    *next++ = {carrier.blocks, memory.first(size), carrier.run, carrier.encoded_bytes,
+               static_cast<std::uint8_t>(eaxc)};
     memory = memory.subspan(size);
   }
   job->settings = context.job_settings;
   job->context = {slot.slot, slot.submitter};
-  job->run = slot.run;
   job->site = slot.site->index;
   job->is_downlink = true;
   job->by_table = sum.by_table;

@@ -22,7 +22,8 @@ class Downlink {
 
  private:
   struct Carrier {
-    Slice blocks;  ///< of its Submission; the rest is known once they are requested
+    Slice blocks;   ///< of its Submission; the rest is known once they are requested
+    RunId run = 0;  ///< as protocol::run_in_cell
     std::int32_t link_bytes = 0;
     std::uint32_t encoded_bytes = 0;
     Nanos by_table = 0;
@@ -32,7 +33,6 @@ class Downlink {
     Site* site = nullptr;
     Slot slot = 0;
     std::uint32_t submitter = 0;
-    RunId run = 0;
     NodeId partner;
     bool is_owner = false;
     bool has_share = false;  ///< of the link, which the site brings to one server of its pair

@@ -14,8 +14,8 @@ Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
   protocol::Train train(*settings, room);
   Nanos cost = 0;
   for (const Carrier& carrier : own) {
-    protocol::BitSequenceWriter out(train, context,
-                                    {.eaxc = carrier.eaxc, .total = carrier.encoded_bytes, .run = run});
+    protocol::BitSequenceWriter out(
+        train, context, {.eaxc = carrier.eaxc, .total = carrier.encoded_bytes, .run = carrier.run});
     const auto encode = [&](const phy::Pdsch& pdsch, Bytes descriptor, Bytes block) {
       phy::ScrambledBits bits;
       cost += phy.encode(pdsch.pdu, block, bits);

@@ -12,6 +12,7 @@ struct EncodeJob final : ServerJob {
     Slice blocks;  ///< of its Submission, already checked
     /// Room for the datagrams of the task that starts with this carrier, and then those not yet sent.
     MutableBytes datagrams;
+    RunId run = 0;
     std::uint32_t encoded_bytes = 0;
     std::uint8_t eaxc = 0;
   };
@@ -26,7 +27,6 @@ struct EncodeJob final : ServerJob {
 
   const protocol::Settings* settings = nullptr;
   protocol::SlotContext context;
-  RunId run = 0;
   int site = 0;
   ArenaArray<Carrier> carriers;
   Buffer memory;  ///< of all datagrams

@@ -1,6 +1,8 @@
 """An operator's `ranpool pool apply`."""
 
+import json
 import re
+import shutil
 from pathlib import Path
 
 from .node import Node
@@ -25,6 +27,33 @@ def wanted(pool: Pool, cells: str = "") -> Path:
 
 def apply(pool: Pool, cells: str = "", *options: Word, check: bool = True) -> Ran:
     return pool.command("apply", wanted(pool, cells), *options, check=check)
+
+
+def stop_all(pool: Pool) -> None:
+    pool.stop(*(site for site in pool.sites if site.is_running))
+    pool.stop(*pool.running())
+
+
+def install(pool: Pool, file: Path) -> None:
+    """As pool.yaml in every folder, with its sheet."""
+    for folder in pool.folders():
+        shutil.copy(file, folder / "pool.yaml")
+        for sheet in ROOT.glob("cells.csv"):
+            shutil.copy(sheet, folder)
+
+
+def apply_stopped(pool: Pool, file: Path, *options: Word, check: bool = True) -> Ran:
+    install(pool, file)
+    return pool.command("apply", pool.folder / "pool.yaml", "--stopped", *options, check=check)
+
+
+def expect_all_follow(pool: Pool) -> None:
+    version = json.loads((pool.folder / "applied.json").read_text())["version"]
+
+    def follows(node: Node) -> bool:
+        return node.metric("configuration_version") == version and not node.metric("map_unreachable")
+
+    pool.expect("all follow the map", lambda: all(map(follows, pool.running())))
 
 
 def grow(pool: Pool, *kinds: str) -> list[Node]:

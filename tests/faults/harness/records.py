@@ -15,6 +15,7 @@
 | number | one that shares storage | place: the site; value: the number of the call that it notes next |
 | submit | an application | place: the carrier; value: the block's place; seq: its attached user's first |
 | blank | an application | place: the carrier; value: it is certain |
+| cell | both | place: a carrier, as it is told of it; value: its PRBs |
 | turned, returned | both | it has read its knobs; its run call has returned |
 """
 

@@ -79,9 +79,11 @@ class Program {
   /// For a program that keeps `network` up to date, if it `follows`.
   AttachOptions options(Network& network) const {
     AttachOptions all = options();
+    note_cells(network);
     if (whole("follows") == 0) return all;
     all.on_network = [this, &network](const Network& later) {
       network = later;
+      note_cells(network);
       note("network");
     };
     return all;
@@ -118,6 +120,11 @@ class Program {
   }
 
  private:
+  void note_cells(const Network& network) const {
+    for (CarrierId carrier = 0; carrier < network.carriers.size(); ++carrier)
+      note("cell", carrier, 0, network.carriers[carrier].prbs);
+  }
+
   void turn(const std::string& word) {
     const std::size_t equals = word.find('=');
     knobs_[word.substr(0, equals)] = word.substr(equals + 1);

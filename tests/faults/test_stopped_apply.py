@@ -1,0 +1,161 @@
+"""A change that `apply` accepts keeps every number's meaning, and leaves a pool that follows the map."""
+
+import json
+import shutil
+from pathlib import Path
+
+from harness import FaultTest, Pool, edit
+from harness.growth import apply, apply_stopped, expect_all_follow, expect_carrier, install, stop_all, wanted
+from harness.system import ROOT, Ran
+from harness.tools import REFUSED
+
+
+def with_a_longer_silence(file: Path) -> Path:
+    edit(file, r"silence_us: \d+$", "silence_us: 250")
+    return file
+
+
+def cells_of_first_site(pool: Pool) -> list[str]:
+    saved = json.loads((pool.site.folder / "applied.json").read_text())
+    return [cell[-1] for cell in saved["sites"][0]["cells"]]
+
+
+class StoppedApply(FaultTest):
+    def assert_refused(self, ran: Ran, cause: str) -> None:
+        self.assertEqual(ran.status, REFUSED, ran.output)
+        self.assertIn(cause, ran.output)
+
+    def test_stopped_apply_keeps_the_numbers_of_cells_and_users(self) -> None:
+        pool = self.serving(Pool(etcd=True, settings={"carriers_per_site": 3}))
+        apply(pool, "roof,north,51 roof,south,51 roof,west,51")
+        pool.leave_blocks_waiting()
+        stop_all(pool)
+        ran = apply_stopped(pool, with_a_longer_silence(wanted(pool, "roof,west,51 roof,north,51")))
+        self.assertIn("Carrier 1 of site-0: from 51 to 0 PRBs", ran.output)
+        pool.site.turn(load=0.3)
+        pool.start()
+        expect_carrier(pool, pool.site, 2)
+        self.assertEqual(cells_of_first_site(pool), ["north", "-", "west"])
+        pool.judge(may_alarm=True)
+
+    def test_stopped_apply_refuses_what_no_stop_allows(self) -> None:
+        Path("first.csv").write_text("site,cell,prbs\nharbour,a,\nalder,a,\n")
+        pool = self.serving(Pool(sites=2, etcd=True, settings={"cells": "first.csv"}))
+        first = Path(shutil.copy(pool.folder / "pool.yaml", "first.yaml"))
+        ran = apply_stopped(pool, with_a_longer_silence(wanted(pool)), check=False)
+        self.assert_refused(ran, "still runs")
+        stop_all(pool)
+        file = wanted(pool)
+        edit(file, "users: 4$", "users: 8")
+        self.assert_refused(apply_stopped(pool, file, check=False), "carrier.users cannot change from 4 to 8")
+        for cells, cause in (
+            ("alder,a,51 harbour,a,51", "has had another number"),
+            ("harbour,a,51 harbour,b,51 alder,a,51", "More take a new pool"),
+        ):
+            install(pool, first)
+            self.assert_refused(apply_stopped(pool, wanted(pool, cells), check=False), cause)
+        install(pool, first)
+        pool.start()
+        pool.expect_service()
+        pool.judge()
+
+    def test_pool_that_was_numbered_anew_is_numbered_back(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        first = Path(shutil.copy(pool.folder / "pool.yaml", "first.yaml"))
+        pool.leave_blocks_waiting()
+        stop_all(pool)
+        file = wanted(pool)
+        edit(file, "users: 4$", "users: 8")
+        # As 0.7.0 did unasked.
+        apply_stopped(pool, file, "--renumber")
+        self.assertEqual(pool.site.host.run(*pool.site.command(), check=False).status, REFUSED)
+        self.assert_refused(apply_stopped(pool, first, check=False), "--renumber")
+        apply_stopped(pool, first, "--renumber")
+        pool.start()
+        pool.judge(may_alarm=True)
+
+    def test_stopped_apply_adds_a_server_as_its_first_change(self) -> None:
+        pool = self.serving(Pool(servers=2, etcd=True))
+        stop_all(pool)
+        server = pool.add_host("server")
+        apply_stopped(pool, with_a_longer_silence(wanted(pool)))
+        pool.add(server)
+        pool.start()
+        expect_all_follow(pool)
+        pool.drain(pool.servers[0])
+        pool.expect_service()
+        pool.judge()
+
+    def test_second_stopped_apply_deals_sites_to_other_shards(self) -> None:
+        pool = self.serving(Pool(sites=2, etcd=True, settings={"pool.cores_per_server": 2, "pool.shards": 2}))
+        for weights in [5, 1], [1, 5]:
+            stop_all(pool)
+            file = wanted(pool)
+            edit(file, "^pool:$", f"pool:\n  site_weights: {weights}")
+            apply_stopped(pool, file)
+            pool.start()
+            expect_all_follow(pool)
+            pool.expect_service()
+        pool.judge()
+
+    def test_site_that_starts_without_the_store_after_a_stopped_apply_restarts(self) -> None:
+        pool = self.serving(Pool(etcd=True, settings={"carriers_per_site": 2}))
+        apply(pool, "roof,north,51 roof,south,51")
+        stop_all(pool)
+        apply_stopped(pool, wanted(pool, "roof,south,51 roof,north,51"))
+        site = pool.site
+        (site.folder / "applied.json").unlink(missing_ok=True)
+        heal = pool.cut_from_etcd(site)
+        site.may_exit = True
+        pool.start()
+        pool.until("it answers", site.metrics)
+        pool.allow_service(0.2)
+        self.assertEqual(site.count("air", "pass", since=site.started), 0)
+        heal()
+        pool.expect("it ends", lambda: not site.is_running)
+        self.assertEqual(site.reap(), 1)
+        pool.start(site)
+        pool.expect_service()
+        self.assertEqual(cells_of_first_site(pool), ["north", "south"])
+        pool.judge()
+
+    def restored_with_a_colleague(self) -> tuple[Pool, Path]:
+        pool = self.serving(Pool(etcd=True, settings={"carriers_per_site": 2}))
+        colleague = Path(shutil.copytree(pool.folder, ROOT / "colleague"))
+        for cells in "roof,north,51 roof,south,51", "roof,south,38 roof,north,51":
+            apply(pool, cells)
+        pool.until_map_is_read(*pool.nodes)
+        return pool, colleague
+
+    def test_apply_from_another_folder_follows_what_a_restored_store_has_lost(self) -> None:
+        pool, pool.folder = self.restored_with_a_colleague()
+        assert (etcd := pool.etcd)
+        etcd.restore(None)
+        pool.until("etcd answers", etcd.answers)
+        pool.expect(
+            "the store has the pool's configuration again",
+            lambda: "version 2." in apply(pool, "roof,south,38 roof,north,51", "--dry-run", check=False).output,
+        )
+        self.assertIn("Carrier 1 of site-0: from 38 to 24", apply(pool, "roof,south,24 roof,north,51").output)
+        pool.command("advance", 10)
+        expect_all_follow(pool)
+        pool.judge()
+
+    def test_version_that_a_restored_store_gives_again_reaches_every_node(self) -> None:
+        pool, pool.folder = self.restored_with_a_colleague()
+        assert (etcd := pool.etcd)
+        stop_all(pool)
+        etcd.restore(None)
+        pool.until("etcd answers", etcd.answers)
+        self.assertIn("version 1.", apply(pool, "roof,north,51").output)
+        pool.start()
+        pool.expect("the site takes it", lambda: cells_of_first_site(pool) == ["north", "-"])
+        expect_all_follow(pool)
+        pool.judge()
+
+    def test_apply_from_an_older_copy_undoes_nothing(self) -> None:
+        pool = self.use(Pool(one_host=True))
+        older = shutil.copy(wanted(pool), "older.yaml")
+        apply(pool, "roof,north,24")
+        self.assert_refused(pool.command("apply", older, check=False), "would undo a change")
+        self.assertIn("from 24 to 51 PRBs", pool.command("apply", older, "--undo").output)
