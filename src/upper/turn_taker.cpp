@@ -37,6 +37,7 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
         {from_, {.number = head.turn + 1, .value = head.next_turn, .holder = holder_, .pages = pages}});
     step_ = Step::kSwapping;
   }
+  is_wanted_ |= step_ == Step::kIdle && ++age_ >= kLongestTurn;
   const std::uint64_t changes = turns.changes();
   const bool has_news = std::exchange(pages_, pages) != pages || is_wanted_;
   const bool is_due = std::exchange(changes_, changes) != changes || (has_news && step_ == Step::kIdle);
@@ -97,6 +98,7 @@ void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   saved_by_ = calls_.last();
   step_ = Step::kSaving;
   is_wanted_ = false;
+  age_ = 0;
 }
 
 }  // namespace ranpool::upper

@@ -26,6 +26,8 @@ class TurnTaker {
   node::PageNames tick(const node::PageNames& pages);
 
  private:
+  /// A backup from within the last turn passes for the latest, until the servers show what it lacks.
+  static constexpr Slot kLongestTurn = slot_at(millis(30'000));
   enum class Step : std::uint8_t { kIdle, kSaving, kSwapping, kRefusing };
 
   bool is_adopted(const node::Turn& stored) const;
@@ -45,6 +47,7 @@ class TurnTaker {
   std::uint64_t awaited_read_ = 0;
   std::uint64_t changes_ = 0;
   std::uint64_t drawn_ = 0;
+  Slot age_ = 0;
   Step step_ = Step::kIdle;
   node::Turn from_;
   Calls::Number saved_by_ = 0;

@@ -189,6 +189,14 @@ TEST_F(Runs, AReplayBeginsNoRun) {
   EXPECT_THAT(stage.application.ends, IsEmpty());
 }
 
+TEST_F(Runs, ABackupFromWithinOneRunIsStaleAfterHalfAMinute) {
+  const auto backup = stage.application.ledgers;
+  stage.run_for(millis(30'010));
+  stage.application.ledgers = backup;
+  restart_upper();
+  EXPECT_GE(counter(Counter::ledgers_stale), 1);
+}
+
 TEST_F(Runs, AnImportedCursorThatIsTooHighDropsNothing) {
   decltype(fake::Application::ledgers) imported;
   for (const Entry& entry : imported_ledger(0, 1, std::array{StoredCursor{kUser, 2}}))
