@@ -1,7 +1,5 @@
 #include "live/burst.h"
 
-#include "live/bundle.h"
-
 namespace ranpool::live {
 namespace {
 
@@ -18,16 +16,14 @@ Burst::Burst(bool prefault) : Burst() {
 }
 
 void Burst::add(Bytes packet, WallNanos arrived, const Buffer* memory) {
-  for_each_datagram(packet, [&](Bytes datagram) {
-    if (datagrams_.size() == kMaxDatagrams) return;
-    // A damaged piece goes on to the keyed check, which counts it.
-    if (!joiner_ || !is_piece(datagram) || !is_sound(datagram))
-      return datagrams_.push_back({datagram, arrived, memory});
-    if (Buffer whole = joiner_->add(datagram)) {
-      const Buffer& kept = joined_.emplace_back(std::move(whole));
-      datagrams_.push_back({kept.bytes(), arrived, &kept});
-    }
-  });
+  if (datagrams_.size() == kMaxDatagrams) return;
+  // A damaged piece goes on to the keyed check, which counts it.
+  if (!joiner_ || !is_piece(packet) || !is_sound(packet))
+    return datagrams_.push_back({packet, arrived, memory});
+  if (Buffer whole = joiner_->add(packet)) {
+    const Buffer& kept = joined_.emplace_back(std::move(whole));
+    datagrams_.push_back({kept.bytes(), arrived, &kept});
+  }
 }
 
 }  // namespace ranpool::live

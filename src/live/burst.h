@@ -8,7 +8,7 @@
 
 namespace ranpool::live {
 
-/// Turns the packets of one receive call into datagrams: it opens bundles and joins pieces.
+/// Turns the packets of one receive call into datagrams: it joins pieces.
 class Burst {
  public:
   static constexpr std::size_t kMaxDatagrams = 4096;

@@ -122,12 +122,14 @@ Buffer Joiner::add(Bytes piece) {
     if (!datagram) return {};
     restore_envelope(piece, datagram.data());
     unfinished_.push_back({std::move(datagram), size - node::kEnvelopeBytes, {}});
-    found = unfinished_.rbegin();
+  } else {
+    std::rotate(unfinished_.rbegin(), found, std::next(found));
   }
+  found = unfinished_.rbegin();
   offset < size ? place(*found, offset, part) : mend(*found, offset - size, part);
   if (found->missing > 0) return {};
   Buffer whole = std::move(found->datagram);
-  unfinished_.erase(std::next(found).base());
+  unfinished_.pop_back();
   return whole;
 }
 

@@ -71,7 +71,8 @@ class ParityMaker {
 /// Puts datagrams together from pieces that may come in any order, twice or never.
 class Joiner {
  public:
-  /// Beyond this many unfinished datagrams, the oldest is given up.
+  /// Beyond this many unfinished datagrams, the one that has waited longest for a piece is given up. Pieces
+  /// leave back to back, so only a flood that fills the link gets so many between two of them.
   static constexpr std::size_t kMaxUnfinished = 128;
 
   /// `arena` outlives it.
@@ -94,7 +95,7 @@ class Joiner {
   static void mend(Unfinished& into, std::size_t stripe, Bytes parity);
 
   Arena* arena_;
-  std::vector<Unfinished> unfinished_;  ///< oldest first
+  std::vector<Unfinished> unfinished_;  ///< by their latest pieces
 };
 
 }  // namespace ranpool::live

@@ -1,5 +1,7 @@
 #include "live/udp_intake.h"
 
+#include "live/bundle.h"
+
 namespace ranpool::live {
 namespace {
 // A packet that fills less of its buffer than this is cheaper to copy from than to pin the buffer for.
@@ -7,7 +9,7 @@ constexpr std::size_t kLeastShareLent = 32;
 }  // namespace
 
 UdpIntake::UdpIntake(const Socket& socket, Arena& arena, int batch)
-    : arena_(&arena), batch_(batch), receiver_(socket) {
+    : arena_(&arena), batch_(batch), opens_bundles_(socket.address().is_loopback()), receiver_(socket) {
   socket.accept_trains();
   for (int i = 0; i < batch; ++i) {
     set_buffer(i, arena.buffer(Receiver::kBufferBytes));
@@ -37,8 +39,9 @@ void UdpIntake::receive(Burst& burst) {
 void UdpIntake::unpack(int index, Burst& burst) {
   const bool lends = receiver_.size(index) * kLeastShareLent >= Receiver::kBufferBytes && spares_[index];
   const WallNanos arrived = receiver_.arrival(index);
+  const auto add = [&](Bytes datagram) { burst.add(datagram, arrived, lends ? &buffers_[index] : nullptr); };
   receiver_.unpack(index,
-                   [&](Bytes packet) { burst.add(packet, arrived, lends ? &buffers_[index] : nullptr); });
+                   [&](Bytes packet) { opens_bundles_ ? for_each_datagram(packet, add) : add(packet); });
 }
 
 }  // namespace ranpool::live

@@ -23,6 +23,8 @@ class UdpIntake {
 
   Arena* arena_;
   int batch_;
+  /// Only on loopback, where alone they are sent. Elsewhere a few packets could crowd out a whole burst.
+  bool opens_bundles_;
   std::array<Buffer, Receiver::kBatch> buffers_;
   /// Each takes the place of a buffer that a node has kept. Without one, the buffer is not lent.
   std::array<Buffer, Receiver::kBatch> spares_;

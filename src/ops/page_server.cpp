@@ -9,6 +9,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <deque>
+#include <map>
 #include <thread>
 
 namespace ranpool::ops {
@@ -19,7 +20,8 @@ namespace http = boost::beast::http;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-// Beyond that the oldest is closed, so that clients cannot take the descriptors that the node needs.
+// Beyond that the oldest of the busiest host's is closed, so that clients cannot take the descriptors that
+// the node needs, nor one host another's scrape.
 constexpr std::size_t kMostClients = 128;
 // For a whole request and its answer.
 constexpr std::chrono::seconds kPatience(10);
@@ -27,7 +29,10 @@ constexpr std::chrono::milliseconds kPauseAfterError(50);
 
 struct Client {
   explicit Client(tcp::socket accepted)
-      : socket(std::move(accepted)), deadline(socket.get_executor(), kPatience) {}
+      : socket(std::move(accepted)), deadline(socket.get_executor(), kPatience) {
+    error_code gone;
+    host = socket.remote_endpoint(gone).address();
+  }
 
   void close() {
     error_code ignored;
@@ -36,6 +41,7 @@ struct Client {
   }
 
   tcp::socket socket;
+  asio::ip::address host;
   asio::steady_timer deadline;
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
@@ -74,7 +80,13 @@ class PageServer::Listener {
 
   void serve(const std::shared_ptr<Client>& client) {
     std::erase_if(clients_, [](const auto& other) { return !other->socket.is_open(); });
-    if (clients_.size() >= kMostClients) clients_.front()->close();
+    if (clients_.size() >= kMostClients) {
+      std::map<asio::ip::address, int> counts;
+      for (const auto& other : clients_) ++counts[other->host];
+      (*std::ranges::max_element(clients_, {}, [&](const auto& other) {
+        return counts[other->host];
+      }))->close();
+    }
     clients_.push_back(client);
     client->deadline.async_wait([client](error_code /*error*/) { client->close(); });
     http::async_read(client->socket, client->buffer, client->request,

@@ -26,9 +26,11 @@ struct BlockEntry : boost::intrusive::unordered_set_base_hook<> {
 template <typename T>
 class BlockTable {
  public:
-  /// `buckets` is a power of two.
-  BlockTable(Arena& arena, std::size_t buckets)
-      : arena_(arena), buckets_(buckets), set_(typename Set::bucket_traits(buckets_.data(), buckets)) {}
+  /// `buckets` is a power of two. With a `secret`, no sender can choose blocks that share one.
+  BlockTable(Arena& arena, std::size_t buckets, std::uint64_t secret = 0)
+      : arena_(arena),
+        buckets_(buckets),
+        set_(typename Set::bucket_traits(buckets_.data(), buckets), Hash{secret}) {}
   ~BlockTable() {
     set_.clear_and_dispose([this](T* entry) { arena_.destroy(entry); });
   }
@@ -61,7 +63,8 @@ class BlockTable {
     const CopyId& operator()(const T& entry) const { return entry.id; }
   };
   struct Hash {
-    std::size_t operator()(const CopyId& id) const { return mix(id.user, id.run) + id.seq; }
+    std::uint64_t secret = 0;
+    std::size_t operator()(const CopyId& id) const { return mix(mix(secret + id.user, id.run), id.seq); }
   };
   using Set =
       boost::intrusive::unordered_set<T, boost::intrusive::key_of_value<Key>, boost::intrusive::hash<Hash>,

@@ -1,5 +1,7 @@
 #include "protocol/clock_check.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <functional>
@@ -29,6 +31,11 @@ constexpr Nanos kBetweenStrides = millis(4);
 constexpr Nanos kDriftingShare = 8;
 // Of an upper node's sites, in each round.
 constexpr std::size_t kCalledPerRound = 4;
+
+// After so many rounds, servers that are far behind a site will not come to it.
+constexpr int kRoundsUntilOutvoted = 10;
+// What leap seconds can have put between a pool and its hosts.
+constexpr Nanos kLeapSeconds = millis(5000);
 
 // A host whose clock says 1970 is further out than a pong can tell.
 constexpr Nanos kMostLead = kNever / 2 - kSitePeriod;
@@ -124,7 +131,9 @@ void ClockCheck::tick() {
   ++ticks_;
   if (has_stepped) return;
   if (!is_set()) {
-    if (!has_taken_time_ && (asked_ == kNever || ticks_ >= wait_ticks_) && !take_the_time()) ask();
+    if (has_taken_time_ || (asked_ != kNever && ticks_ < wait_ticks_)) return;
+    ++rounds_unset_;
+    if (!take_the_time()) ask();
   } else if (ticks_ >= period()) {
     ask();
   } else if (ticks_ == wait_ticks_ && asked_ != kNever && !return_to_host()) {
@@ -147,9 +156,9 @@ void ClockCheck::ask() {
   // It may be the only node that a power cut has spared.
   if (is_site_ && !is_set())
     stranger_ = NodeId::upper(context_.settings.upper_of_site(context_.self.index()));
-  if (const NodeId id = std::exchange(stranger_, {});
-      id && std::ranges::count(witnesses_, id, &Witness::id) == 0)
-    send(id, Ping{context_.now});
+  for (const NodeId id : {std::exchange(stranger_, {}), std::exchange(strange_site_, {})}) {
+    if (id && std::ranges::count(witnesses_, id, &Witness::id) == 0) send(id, Ping{context_.now});
+  }
   if (context_.self.kind() == NodeKind::kUpper) call_other_sites();
   asked_ = witnesses_.empty() ? kNever : context_.now;
   ticks_ = 0;
@@ -167,7 +176,6 @@ void ClockCheck::call_other_sites() {
 
 bool ClockCheck::on_datagram(const node::Datagram& datagram) {
   const NodeId from = datagram.envelope.from;
-  if ((from.kind() == NodeKind::kSite) == is_site_) return false;
   overhear(datagram);
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == Ping::kType) {
@@ -194,8 +202,21 @@ void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
   if (!is_near(answer.doubt())) return;
   // A node that has no time takes the answers to earlier rounds too, or a slow path would never give it one.
   if (is_set() && pong.asked != asked_) return;
-  if (is_set() && answer.most > kFar && !context_.planted(PlantedBug::kIgnoreSiteBoot))
-    return static_cast<void>(join(answer.lead()));
+  const bool is_from_site = answer.id.kind() == NodeKind::kSite;
+  if (is_site_ || is_from_site) {
+    note(answer);
+  } else if (!is_set() && answer.is_set) {
+    office_lead_ = answer.lead();
+  }
+  if (!is_set()) {
+    if (std::ranges::all_of(witnesses_, &Witness::is_set)) take_the_time();
+  } else if (answer.most > kFar && !context_.planted(PlantedBug::kIgnoreSiteBoot) &&
+             (!is_from_site || is_upheld(answer.lead()))) {
+    join(answer.lead());
+  }
+}
+
+void ClockCheck::note(const Witness& answer) {
   auto witness = std::ranges::find(witnesses_, answer.id, &Witness::id);
   if (witness != witnesses_.end()) {
     if (witness->has_answered() && witness->doubt() <= answer.doubt()) return;
@@ -204,9 +225,7 @@ void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
       return answer.is_set ? one.is_set : one.has_answered();
     });
   }
-  if (witness == witnesses_.end()) return;
-  *witness = answer;
-  if (!is_set() && std::ranges::all_of(witnesses_, &Witness::is_set)) take_the_time();
+  if (witness != witnesses_.end()) *witness = answer;
 }
 
 // A step drops the round, so further ones wait until it has been acted on, or frequent ones would let none
@@ -263,7 +282,13 @@ std::optional<Nanos> ClockCheck::median_of_set(Value value) const {
 
 bool ClockCheck::take_the_time() {
   std::optional<Nanos> lead = median_of_set(&Witness::lead);
-  if (!lead && is_site_) {
+  if (!is_site_ && !(lead && is_upheld(*lead))) {
+    if (office_lead_ || !(lead && has_waited_for_others(*lead))) lead = office_lead_;
+    // Of two sites that differ, the later may be the right one.
+    for (const Witness& one : witnesses_) {
+      if (!lead && one.is_set && is_upheld(one.lead())) lead = one.lead();
+    }
+  } else if (!lead) {
     std::array<Nanos, kWitnesses + 1> hosts{};
     hosts.fill(kNever);
     hosts.back() = host_lead_;
@@ -272,7 +297,7 @@ bool ClockCheck::take_the_time() {
     // A time that far before slot 0 would leave the clock unset.
     std::ranges::replace_if(
         hosts, [&](Nanos host) { return !AirClock::is_set(context_.now + host); }, kNever);
-    lead = lower_median(hosts, ++rounds_unset_ * slot_start(wait_ticks_) < kPatience ? kLeastHosts : 2);
+    lead = lower_median(hosts, has_long_been_unset() ? 2 : kLeastHosts);
   }
   if (!lead) return false;
   if (!is_near(*lead - host_lead_)) context_.count(Counter::clock_moves);
@@ -298,6 +323,38 @@ bool ClockCheck::hosts_agree() const {
   return 2 * agreeing > voters() && (!is_site_ || agreeing + 1 >= kLeastHosts);
 }
 
+// Most sites must show that time, by their clocks or, if this node's host shows it too, by their hosts'. One
+// site makes a majority only together with that host.
+bool ClockCheck::is_upheld(Nanos lead) const {
+  if (is_site_) return true;
+  const bool by_own_host = is_near(lead - host_lead_);
+  const auto shows_it = [&](const Witness& one) { return one.is_set && is_near(one.lead() - lead); };
+  const auto support = std::ranges::count_if(witnesses_, [&](const Witness& one) {
+    return shows_it(one) || (by_own_host && one.has_answered() && is_near(one.host_lead() - lead));
+  });
+  const auto present = std::ranges::count_if(
+      witnesses_, [](const Witness& one) { return one.has_vote() || one.has_answered(); });
+  if (2 * support > present && (support > 1 || by_own_host)) return true;
+  return std::ranges::any_of(witnesses_,
+                             [&](const Witness& one) { return shows_it(one) && is_only_site(one.id); });
+}
+
+// It then has nobody to harm.
+bool ClockCheck::is_only_site(NodeId site) const {
+  if (context_.settings.sites == 1) return true;
+  const node::Members members = context_.host.known_map().members();
+  for (int other = 0; other < context_.settings.sites; ++other) {
+    if (members.of(NodeId::site(other)).is_out == (other == site.index())) return false;
+  }
+  return true;
+}
+
+// The last site that runs may be all that knows of a leap second.
+bool ClockCheck::has_waited_for_others(Nanos lead) const {
+  return has_long_been_unset() && std::ranges::count_if(witnesses_, &Witness::has_answered) == 1 &&
+         lead - host_lead_ <= kLeapSeconds;
+}
+
 bool ClockCheck::return_to_host() {
   rounds_hosts_agreed_ = host_lead_ > kNear && hosts_agree() ? rounds_hosts_agreed_ + 1 : 0;
   // The sites jump together, since they count from the same news. The others then follow them.
@@ -305,7 +362,8 @@ bool ClockCheck::return_to_host() {
   const Nanos patience = context_.now < 0 ? kPeriod : kPatience;
   if (is_site_ && rounds_hosts_agreed_ * kPeriod >= patience) return join(host_lead_);
   const std::optional<Nanos> lead = median_of_set(&Witness::lead);
-  return lead && is_near(*lead - host_lead_) && (is_site_ || !is_near(host_lead_)) && step(host_lead_);
+  return lead && is_near(*lead - host_lead_) && (is_site_ || !is_near(host_lead_)) && is_upheld(*lead) &&
+         step(host_lead_);
 }
 
 bool ClockCheck::follow_majority() {
@@ -324,8 +382,16 @@ bool ClockCheck::follow_majority() {
   const Nanos of_all = median_of_set([](const Witness& one) { return one.said.host_lead; }).value_or(0);
   context_.counters.set(Counter::clock_offset_ns, host_lead_ - lead - (is_near(of_all) ? 0 : of_all));
   const Nanos before = std::exchange(last_lead_, lead);
+  rounds_far_ahead_ = is_site_ && lead < -kFar ? std::min(rounds_far_ahead_, kRoundsUntilOutvoted) + 1 : 0;
   if (least <= 0 && most >= 0) return false;
-  if (context_.planted(PlantedBug::kIgnoreSiteBoot)) return false;
+  if (context_.planted(PlantedBug::kIgnoreSiteBoot) || !is_upheld(lead)) return false;
+  if (rounds_far_ahead_ == kRoundsUntilOutvoted) {
+    context_.host.log(
+        true,
+        fmt::format("{} is {:.3f} s ahead of its servers, which follow no single site. It stands still until "
+                    "they have caught up. After a reboot of its host, it would start at their time",
+                    context_.self.name(), static_cast<double>(-lead) / 1e9));
+  }
   if (context_.is_server(context_.self) && voters() < kLeastHosts && lead < -kStride && is_near(lead)) {
     ticks_ = slot_at(kPeriod - kBetweenStrides);
     return step(-kStride);
@@ -339,8 +405,8 @@ bool ClockCheck::follow_majority() {
 }
 
 bool ClockCheck::step(Nanos by) {
-  // Peers that are far behind have seen this node's pings, and will come.
-  if (by == 0 || by < -kFar) return false;
+  // Peers that are far behind have seen this node's pings, and may yet come.
+  if (by == 0 || (by < -kFar && rounds_far_ahead_ < kRoundsUntilOutvoted)) return false;
   if (is_set() && !is_near(by)) context_.count(Counter::clock_moves);
   // The rest follows as soon as the clock runs again.
   if (by < -kNear) ticks_ = slot_at(kPeriod);

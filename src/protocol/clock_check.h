@@ -18,7 +18,10 @@ namespace ranpool::protocol {
 /// hold whatever the delays, and a step needs most of the bounds to exclude 0: a queue, a replay or one wrong
 /// site moves nothing.
 ///
-/// Going back means standing still, so clocks that are far apart do not vote: the later one wins.
+/// Going back means standing still, so among clocks that are far apart the later one wins. A server or an
+/// upper node is believed alone, since it has the master key. A site is not, and `is_upheld` is the one vote
+/// that its word must pass. A site that is far ahead with nobody's support stands still until the pool is
+/// there.
 class ClockCheck {
  public:
   /// Between two rounds, but for those of a site that is at ease.
@@ -40,12 +43,12 @@ class ClockCheck {
   void tick();
   /// Whether it was a good datagram of pings or pongs, which travel alone.
   bool on_datagram(const node::Datagram& datagram);
-  /// For any datagram that a site gets, since it seldom asks. It may be a replay, so its sender is only
+  /// For any datagram from a node that is seldom asked, or never. It may be a replay, so its sender is only
   /// asked.
   void overhear(const node::Datagram& datagram) {
     const Nanos sent = datagram.envelope.sent;
     if (std::abs(sent - datagram.arrived) > kNear && node::AirClock::is_set(sent)) [[unlikely]]
-      stranger_ = datagram.envelope.from;
+      (datagram.envelope.from.kind() == NodeKind::kSite ? strange_site_ : stranger_) = datagram.envelope.from;
   }
   /// How late it may be at this instant. A host's clock that is stepped ahead may be making up for a pause
   /// that no other clock of its machine saw, so it is believed until peers have said otherwise.
@@ -79,6 +82,8 @@ class ClockCheck {
   void ask();
   void call_other_sites();
   void on_pong(const node::Datagram& datagram, const Pong& pong);
+  void note(const Witness& answer);
+  bool has_long_been_unset() const { return rounds_unset_ * slot_start(wait_ticks_) >= kPatience; }
   bool is_asking_about_pause() const;
   void rule_out_pause();
 
@@ -95,13 +100,20 @@ class ClockCheck {
   std::optional<Nanos> median_of_set(Value value) const;
   std::size_t voters() const;
   bool hosts_agree() const;
+  /// Whether this node may move that far on what its witnesses have said in this round.
+  bool is_upheld(Nanos lead) const;
+  bool is_only_site(NodeId site) const;
+  bool has_waited_for_others(Nanos lead) const;
 
   Context& context_;
   bool is_site_;
   std::vector<NodeId> peers_;
   std::size_t own_peers_;  ///< which come first
   std::vector<Witness> witnesses_;
-  NodeId stranger_;  ///< whose clock seemed not near, to be asked in the next round
+  // Whose clocks seemed not near, to be asked in the next round. No site can displace the first.
+  NodeId stranger_;
+  NodeId strange_site_;
+  std::optional<Nanos> office_lead_;  ///< what another server or upper node has told this one, while unset
   std::size_t next_peer_ = 0;
   std::size_t next_called_ = 0;
   Outbox outbox_;
@@ -117,6 +129,7 @@ class ClockCheck {
   std::int64_t rounds_unset_ = 0;
   int uneasy_rounds_ = 0;
   int rounds_hosts_agreed_ = 0;
+  int rounds_far_ahead_ = 0;
 };
 
 }  // namespace ranpool::protocol

@@ -3,7 +3,6 @@
 #include "fronthaul/ecpri.h"
 #include "protocol/aired_messages.h"
 #include "protocol/recovery_messages.h"
-#include "protocol/tenure_messages.h"
 
 namespace ranpool::protocol {
 
@@ -13,7 +12,7 @@ Subject subject_of(const node::Datagram& datagram) {
     first = type;
     return false;
   });
-  // Towards a site, RecordBytes and Tenure travel with the work.
+  // Towards a site, RecordBytes travels with the work.
   const bool is_from_site = datagram.envelope.from.kind() == NodeKind::kSite;
   switch (first) {
     case Ping::kType:
@@ -26,8 +25,6 @@ Subject subject_of(const node::Datagram& datagram) {
     case RecordBytes::kType:
     case RecordPart::kType:
       return is_from_site ? Subject::kRecovery : Subject::kWork;
-    case Tenure::kType:
-      return is_from_site ? Subject::kTenure : Subject::kWork;
     default:
       return Subject::kWork;
   }

@@ -11,7 +11,6 @@ enum class Subject : std::uint8_t {
   kClock,     ///< Ping and Pong
   kAired,     ///< AskAired and Aired
   kRecovery,  ///< what a site sends of its third copies
-  kTenure,    ///< a site's word on which upper node it follows
 };
 
 Subject subject_of(const node::Datagram& datagram);

@@ -11,7 +11,7 @@ namespace ranpool::protocol {
 /// Upper node: it has the site since that term. It repeats this to all servers, and begins each datagram for
 /// the site's run with it.
 ///
-/// Server or site, to an upper node that speaks for a site out of turn: this is the tenure that it follows.
+/// Server, to an upper node that speaks for a site out of turn: this is the tenure that it follows.
 struct Tenure {
   static constexpr std::uint8_t kType = 170;
   std::uint16_t site = 0;

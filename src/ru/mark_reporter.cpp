@@ -8,6 +8,8 @@ constexpr Slot kEchoSlots = 4;
 constexpr Slot kSweepSlots = 32;
 // An upper node answers any report within a few slots.
 constexpr Slot kSilentSlots = 32;
+// A tenure that has been silent for so long excludes no other.
+constexpr Slot kTenureSlots = slot_at(millis(50));
 // Of each list, in one report. A silent node may still hear, so it gets a few.
 constexpr std::size_t kMostRepeats = 256;
 constexpr std::size_t kMostRepeatsInSilence = 8;
@@ -79,14 +81,12 @@ void MarkReporter::on_mark_moved(UserId user) {
 }
 
 bool MarkReporter::on_upper(const node::Envelope& envelope, const protocol::Tenure& tenure) {
-  if (tenure_.excludes(tenure)) {
-    if (tenure.term == 0 || std::exchange(corrected_, reports_) == reports_) return false;
-    protocol::Outbox answer(context_, envelope.from);
-    answer.add(tenure_);
-    answer.flush();
-    return false;
-  }
-  if (std::exchange(tenure_, tenure).term != tenure.term) {
+  // Terms go back with the map's store. No upper node takes a site's word for a higher one, so the site
+  // yields.
+  const bool has_lapsed = tenure.term != 0 && reports_ - upper_heard_ > kTenureSlots;
+  if (tenure_.excludes(tenure) && !has_lapsed) return false;
+  if (const protocol::Tenure last = std::exchange(tenure_, tenure);
+      last.term != tenure.term || last.upper != tenure.upper) {
     outbox_.readdress(envelope.from);
     turnover_.hand_over(tenure.first_slot);
   }

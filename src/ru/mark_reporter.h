@@ -20,7 +20,7 @@ class MarkReporter {
 
   void on_mark_moved(UserId user);
   /// For any datagram from an upper node, with the Tenure that it begins with. Returns whether that is the
-  /// site's present one. An earlier one is told so.
+  /// site's present one.
   bool on_upper(const node::Envelope& envelope, const protocol::Tenure& tenure);
   /// For one that names this run.
   void on_named() { is_named_ = true; }
@@ -89,7 +89,6 @@ class MarkReporter {
   std::size_t answered_ = 0;  ///< of those that the last sweep asked about
   protocol::Tenure tenure_;
   Boot upper_ = 0;         ///< as protocol::reader_of
-  Slot corrected_ = -1;    ///< `reports_` at the time
   bool is_named_ = false;  ///< that boot has sent this run something
   bool strays_due_ = false;
   bool news_ = false;

@@ -30,7 +30,7 @@ class Shard final : public node::Node {
         admission_(context_, peers_, shared.books),
         parts_{context_, peers_, sites_, jobs_, admission_},
         store_(context_, peers_, sites_, relayer_, shared.spool),
-        soft_(context_, peers_),
+        soft_(context_, peers_, kArenaBytes / 2),
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
         drain_(context_, peers_, sites_, store_),
@@ -120,7 +120,9 @@ class Shard final : public node::Node {
   }
 
   bool from_site(const node::Datagram& datagram) {
-    switch (subject_of(datagram)) {
+    const Subject subject = subject_of(datagram);
+    if (subject != Subject::kClock && drain_.shuns_sites()) return true;
+    switch (subject) {
       case Subject::kClock:
         return clock_.on_datagram(datagram);
       case Subject::kRecovery:
@@ -132,11 +134,15 @@ class Shard final : public node::Node {
   }
 
   bool from_server(const node::Datagram& datagram) {
+    clock_.overhear(datagram);
     const NodeId from = datagram.envelope.from;
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case Hello::kType:
           return true;
+        case Ping::kType:
+        case Pong::kType:
+          return clock_.on_datagram(datagram);
         case Copy::kType:
           return for_each_entry<Copy>(payload, [&](Copy copy, Bytes bytes) {
             copy.attempt.site = static_cast<std::uint16_t>(context_.settings.site_of_user(copy.block.user));
@@ -184,6 +190,7 @@ class Shard final : public node::Node {
   }
 
   bool from_upper(const node::Datagram& datagram) {
+    clock_.overhear(datagram);
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case Submission::kType:
@@ -204,6 +211,9 @@ class Shard final : public node::Node {
           return for_each_entry<Tenure>(payload, [&](const Tenure& tenure) {
             return store_.on_tenure(datagram.envelope.from, tenure);
           });
+        case Ping::kType:
+        case Pong::kType:
+          return clock_.on_datagram(datagram);
         case Pulse::kType:
           return for_each_entry<Pulse>(
               payload, [&](const Pulse& pulse) { relayer_.on_pulse(datagram.envelope.from, pulse); });

@@ -224,12 +224,6 @@ class Endpoint final : public node::Node {
     clock_.tick();
   }
 
-  bool on_followed(Bytes payload, std::optional<int> by_site = {}) {
-    return for_each_entry<Tenure>(payload, [&](const Tenure& tenure) {
-      return by_site.value_or(tenure.site) == tenure.site && succession_ && succession_->on_followed(tenure);
-    });
-  }
-
   bool on_relays(NodeId server, Bytes payload) {
     for_each_entry<Relay>(payload, [&](const Relay& relay, Bytes /*block*/) {
       if (const SiteLink* site = find(context_.settings.site_of_user(relay.block.user)))
@@ -254,6 +248,7 @@ class Endpoint final : public node::Node {
     const NodeId server = datagram.envelope.from;
     servers_.on_heard(server, datagram.envelope.shard);
     boots_.on_heard(datagram.envelope);
+    clock_.overhear(datagram);
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case HandedOn::kType:
@@ -276,7 +271,11 @@ class Endpoint final : public node::Node {
                                    : may_have_had(holding.site);
           });
         case Tenure::kType:
-          return on_followed(payload);
+          return for_each_entry<Tenure>(
+              payload, [&](const Tenure& tenure) { return succession_ && succession_->on_followed(tenure); });
+        case Ping::kType:
+        case Pong::kType:
+          return clock_.on_datagram(datagram);
         case Present::kType:
           return for_each_entry<Present>(payload, [&](const Present& /*present*/, Bytes uppers) {
             return !succession_ || succession_->attendance().on_present(server, uppers);
@@ -297,12 +296,10 @@ class Endpoint final : public node::Node {
     if (subject == Subject::kClock) return clock_.on_datagram(datagram);
     if (subject == Subject::kAired && seat != seats_.end())
       return seat->second.blanks().on_datagram(datagram);
-    if (subject != Subject::kTenure && site != nullptr) return site->on_datagram(datagram);
-    // The site is another's now, or takes another for its own. Only its word on that is read.
+    if (site != nullptr) return site->on_datagram(datagram);
+    // The site is another's now.
     clock_.overhear(datagram);
-    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-      return type == Tenure::kType ? on_followed(payload, from.index()) : site == nullptr;
-    });
+    return true;
   }
 
   void submit_all(Slot slot) {

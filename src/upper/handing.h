@@ -29,6 +29,9 @@ class Handing {
 
   protocol::Context& context() const { return context_; }
 
+  /// What the site's copies that wait in its streams take of the arena.
+  std::size_t& waiting_bytes() { return waiting_bytes_; }
+
   /// A copy that is at its user's cursor.
   void deliver(const Copy& copy, bool is_marked);
   /// One that never will be. It comes late, unless the application has had that very block.
@@ -65,6 +68,7 @@ class Handing {
   ServerLinks& servers_;
   /// Bounded by the servers' held memory, which each of these takes a part of.
   std::deque<Unsynced> unsynced_;
+  std::size_t waiting_bytes_ = 0;
   bool has_news_of_gaps_ = true;
 };
 

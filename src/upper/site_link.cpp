@@ -198,15 +198,19 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
       (is_out() || (boots_.now() < began_ + kServersPatience &&
                     (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
     return;
+  // A new run costs a turn, and a new folder a change of the map. A removed site's folder replaces none.
+  const bool has_moved = start.folder != 0 && start.folder != folder_ && !is_out();
+  const bool is_new = !is_known && (!is_sealed(run) || ledger_.head().present != 0);
+  if ((is_new || has_moved) && !starts_.take(context_.settings, context_.steady(context_.now))) return;
   outbox_.set_run(run);
   // The last one's clock may have been ahead.
   notice_.slot = slot_at(kLongAgo);
-  if (start.folder != 0) context_.host.turns().note_folder(index(), start.folder);
+  if (has_moved) context_.host.turns().note_folder(index(), folder_ = start.folder);
   if (is_known) {
     // It takes Recorded as the word that the application knows its users.
     if (phase == Phase::kFresh) places_.announce_all(ledger_.head().base);
     roll_.on_run(false);
-  } else if (!is_sealed(run) || ledger_.head().present != 0) {
+  } else if (is_new) {
     record(run, start.least, phase);
   }
 }

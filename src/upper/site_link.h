@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/write_ration.h"
 #include "upper/alarm.h"
 #include "upper/roll_call.h"
 #include "upper/turn_taker.h"
@@ -90,7 +91,9 @@ class SiteLink {
 
   protocol::PairNotice notice_;
   Calls::Number recorded_by_ = 0;  ///< the run, or its seal
-  Slot heard_ = 0;                 ///< as Boots::now: the present run
+  protocol::WriteRation starts_;
+  node::FolderId folder_ = 0;  ///< the last that it has noted for the site
+  Slot heard_ = 0;             ///< as Boots::now: the present run
   Slot recorded_at_ = slot_at(kLongAgo);
   Slot began_ = 0;
   Slot greeted_ = -1;

@@ -6,6 +6,13 @@ using node::Counter;
 using protocol::PlantedBug;
 using Kind = Span::Kind;
 
+namespace {
+// A third of the arena. The holders offer a copy that is dropped again.
+constexpr std::size_t kMostWaitingOfSite = std::size_t{256} << 20;
+// A window of blocks with every other given up, many times over. Only a faulty site has more.
+constexpr std::size_t kMostMarks = 8 * protocol::Settings::kWindow;
+}  // namespace
+
 Stream::Stream(Handing& handing, UserId user, const Ledger::Standing& standing)
     : handing_(handing),
       user_(user),
@@ -60,19 +67,22 @@ void Stream::on_copy(const Copy& copy) {
     deliver(copy);
     return advance();
   }
-  Buffer memory = context.arena.copy_of(copy.bytes);
+  Buffer memory =
+      handing_.waiting_bytes() < kMostWaitingOfSite ? context.arena.copy_of(copy.bytes) : Buffer();
   Waiting* waiting = memory ? context.arena.create<Waiting>() : nullptr;
   if (waiting == nullptr) return context.count(Counter::out_of_memory);
   waiting->copy = copy;
   waiting->copy.bytes = memory.bytes();
   waiting->memory = std::move(memory);
   waiting_.insert(waiting_.end(), *waiting);
+  handing_.waiting_bytes() += sizeof(Waiting) + Arena::footprint_of_buffer(copy.bytes.size());
   context.count(Counter::held_blocks);
   context.count(Counter::held_bytes, std::ssize(copy.bytes));
 }
 
 void Stream::forget(Waiting& waiting) {
   protocol::Context& context = handing_.context();
+  handing_.waiting_bytes() -= sizeof(Waiting) + Arena::footprint_of_buffer(waiting.copy.bytes.size());
   context.count(Counter::held_blocks, -1);
   context.count(Counter::held_bytes, -std::ssize(waiting.copy.bytes));
   waiting_.erase(waiting_.iterator_to(waiting));
@@ -145,7 +155,7 @@ void Stream::on_mark(RunId run, Seq first, Seq next) {
     const auto passed =
         std::ranges::find_if(marks_, [&](const Marked& marked) { return marked.next <= cursor_; });
     if (marks_.size() >= kMostPassed && passed != marks_.end()) marks_.erase(passed);
-    marks_.push_back({run, first, next});
+    if (marks_.size() < kMostMarks) marks_.push_back({run, first, next});
   } else {
     *known = {run, std::min(known->first, first), std::max(known->next, next)};
   }

@@ -48,6 +48,13 @@ class KeylessDatagrams(FaultTest):
         pool.expect_service()
         self.assertEqual([node for node in nodes if (node.folder / "shared-hosts.json").exists()], [])
 
+    def test_bundle_from_the_network_counts_as_one_datagram(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        hand_to(pool.upper, b"\x0b\x0d\x00\x7e" + b"\x00\x01" * 126 + bytes(126))
+        pool.expect("it is counted", lambda: pool.upper.metric("rejected_datagrams_total"))
+        pool.serve()
+        self.assertEqual(pool.upper.metric("rejected_datagrams_total"), 1)
+
     def expect_no_sign_of_life(self, is_wanted: Callable[[Datagram], object]) -> None:
         pool = self.serving(Pool())
         server = pool.servers[0]

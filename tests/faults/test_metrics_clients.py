@@ -45,3 +45,16 @@ class MetricsClients(FaultTest):
 
     def test_metrics_beside_slow_clients(self) -> None:
         self.assert_scraped_beside(16, b"GET /metrics HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\n")
+
+    def test_one_hosts_connections_evict_no_scrape_of_another(self) -> None:
+        pool = self.use(Pool())
+        server = pool.servers[0]
+        pool.start(server)
+        pool.until("it answers", server.metrics)
+        address = server.host.address, server.port
+        scrape = self.enterContext(socket.create_connection(address, pool.patience_s))
+        with pool.site.host.inside():
+            crowd = [self.enterContext(socket.create_connection(address, pool.patience_s)) for _ in range(200)]
+        self.assertEqual(crowd[0].recv(1), b"")
+        scrape.send(b"GET /healthz HTTP/1.1\r\n\r\n")
+        self.assertIn(b"HTTP/1.1", scrape.recv(100))

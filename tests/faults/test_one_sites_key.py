@@ -1,13 +1,15 @@
 """A site's key speaks for that site alone, and its revocation ends all that it did."""
 
 import re
+import struct
 
-from harness import FaultTest, Node, Pool, edit, now
+from harness import TIME_SCALE, FaultTest, Node, Pool, edit, now
 from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys
-from harness.peer import Datagram, FaultySite, hand_to, id_of, tap
+from harness.peer import SLOT_NS, Datagram, FaultySite, hand_to, id_of, tap
+from harness.system import ROOT
 
-PING = 114
-PLACES = 4
+PAIR_NOTICE, PING, PONG, RUN_START, RUN_CONTEXT, SUPERSEDED, TENURE = 98, 114, 115, 120, 121, 140, 170
+PLACES, SERVING, DAY_NS = 4, 2, 86400 * 10**9
 
 
 class OneSitesKey(FaultTest):
@@ -23,6 +25,71 @@ class OneSitesKey(FaultTest):
             return sum(call.place // PLACES == int(site.index) for call in calls)
 
         pool.expect(f"the blocks of {site} are delivered", lambda: delivered() > 100)
+
+    def test_one_sites_answer_moves_nobodys_time(self) -> None:
+        pool = self.serving(Pool(sites=3))
+        site, server = pool.sites[2], pool.servers[0]
+        faulty = FaultySite(pool, site)
+        pool.kill(site)
+        for _ in range(10):
+            (ping,) = tap(server, lambda one: one.to == faulty.id and one.messages[0][0] == PING)
+            (asked,) = struct.unpack(">q", ping.messages[0][1])
+            pong = PONG, struct.pack(">qqQq?", asked, asked + DAY_NS, ping.boot, 0, False)
+            hand_to(server, faulty.seal(faulty.to(server, pong)._replace(sent=asked + DAY_NS)))
+        pool.expect_service()
+        self.assertEqual(server.metric("rejected_datagrams_total"), 0)
+        self.assertLess(max(node.metric("clock_correction_seconds") for node in pool.running()), 0.1)
+
+    def test_one_sites_term_unseats_no_upper_node(self) -> None:
+        pool = Pool(sites=2, uppers=2, etcd=True)
+        for upper in pool.uppers:
+            upper.turn(shared=ROOT / "storage")
+        self.serving(pool)
+        faulty = FaultySite(pool, pool.site)
+        pool.kill(pool.site)
+        faulty.send(pool.upper, (TENURE, struct.pack(">HHIq", 0, 1, 2**32 - 1, faulty.air_ns() // SLOT_NS)))
+        pool.serve()
+        pool.start()
+        self.expect_deliveries(pool, pool.site)
+
+    def store_writes(self, pool: Pool) -> int:
+        """Each turn is one."""
+        assert pool.etcd
+        return sum(map(int, re.findall(r'"number": ?(\d+)', pool.etcd.text(f"/turns/{pool.epoch_s * 10**9}"))))
+
+    def test_removed_sites_runs_fill_no_store(self) -> None:
+        pool = self.serving(Pool(sites=2, etcd=True))
+        assert pool.etcd
+        site, upper = pool.sites[1], pool.upper
+        faulty = FaultySite(pool, site)
+        boot = tap(upper, lambda one: one.sender == id_of(upper) and one.fingerprint)[0].boot
+        pool.kill(site)
+        pool.command("remove", site, "--force")
+        pool.until("its users end", lambda: upper.count("end") >= PLACES)
+        size, writes, since = len(pool.etcd.text("")), self.store_writes(pool), now()
+        for name in range(1000, 1400):
+            run, start = struct.pack(">Q", name), struct.pack(">QQI", boot, name, 0)
+            notice = struct.pack(">qHHBQIII", name, 0, 1, SERVING, 0, 0, 0, 0)
+            faulty.send(upper, (RUN_CONTEXT, run), (RUN_START, start), (PAIR_NOTICE, notice))
+            pool.allow(0.001)
+        self.assertEqual(upper.metric("bad_messages_total"), 0)
+        self.assertLess(len(pool.etcd.text("")), size + 100)
+        self.assert_rationed(self.store_writes(pool) - writes, since)
+
+    def test_rivals_that_a_site_invents_fill_no_store(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        faulty, upper = FaultySite(pool, pool.site), pool.upper
+        boot = tap(upper, lambda one: one.sender == id_of(upper) and one.fingerprint)[0].boot
+        pool.kill(pool.site)
+        writes, since = self.store_writes(pool), now()
+        for rival in range(1000, 1400):
+            faulty.send(upper, (SUPERSEDED, struct.pack(">QIQIQ", boot, 9, rival, 0, 0)))
+            pool.allow(0.001)
+        self.assert_rationed(self.store_writes(pool) - writes, since)
+
+    def assert_rationed(self, writes: int, since: float) -> None:
+        self.assertGreater(writes, 0)
+        self.assertLessEqual(writes, 33 + (now() - since) * TIME_SCALE / 5)
 
     def test_sites_key_deafens_no_other_site_of_its_process(self) -> None:
         pool = self.use(Pool(sites=2, rig=("site", "upper")))

@@ -122,6 +122,19 @@ TEST(Joiner, JoinsShuffledAndRepeatedPiecesButNoDatagramThatLacksOne) {
   EXPECT_TRUE(std::ranges::is_permutation(joined, whole));
 }
 
+TEST(Joiner, ForgedPiecesBetweenADatagramsOwnDoNotDisplaceIt) {
+  Random random(5);
+  Arena arena(16 << 20, 0);
+  Joiner joiner(arena);
+  Buffer joined;
+  for (const test::Buffer& piece : pieces_of(datagram_for(0, 50'000, random))) {
+    joined = joiner.add(piece);
+    for (int forged = 0; forged < 100; ++forged)
+      joiner.add(pieces_of(datagram_for(0, 1465, random), 1472).back());
+  }
+  EXPECT_TRUE(joined);
+}
+
 /// How often the datagram comes out of those of its pieces that `is_lost(index)` spares.
 template <typename IsLost>
 int times_joined(Joiner& joiner, const test::Buffer& datagram, std::size_t packet_bytes, IsLost is_lost) {

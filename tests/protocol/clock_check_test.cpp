@@ -53,5 +53,43 @@ TEST_P(PausedMachine, IsBackWithinARoundThoughItsHostsClockIsSteppedOften) {
 INSTANTIATE_TEST_SUITE_P(EveryKind, PausedMachine,
                          testing::Values(NodeId::server(0), NodeId::site(0), NodeId::upper(0)));
 
+/// A server whose host is right, in a pool of three sites. Only site-0 answers, and its time is ahead.
+class OneSitesWord : public testing::TestWithParam<Nanos> {
+ protected:
+  void play(Nanos span) {
+    for (const Nanos end = true_time + span; true_time < end; true_time += kSlotTime) {
+      context.now = true_time - host.host_lead;
+      check.tick();
+      for (const fake::Packet& sent : std::exchange(host.sent, {})) {
+        if (sent.envelope.to != NodeId::site(0)) continue;
+        const Nanos said = std::max(true_time, context.now) + GetParam();
+        const Pong pong{sent.entries<Ping>().at(0).asked, said, host.boot()};
+        const fake::Packet answer = fake::compose(settings, {sent.envelope.to}, context.self, said,
+                                                  [&](Outbox& outbox) { outbox.add(pong); })[0];
+        check.on_datagram({answer.envelope, answer.messages(), context.now + micros(20)});
+      }
+    }
+  }
+
+  const Settings settings{.sites = 3, .servers = 3, .uppers = 1};
+  fake::Host host;
+  Context context{settings, NodeId::server(0), host, 4096, 0};
+  ClockCheck check{context};
+  Nanos true_time = millis(1000);
+};
+
+TEST_P(OneSitesWord, LeadsNoServerAwayFromItsHost) {
+  play(millis(2000));
+  EXPECT_LE(-host.host_lead, ClockCheck::kNear);
+}
+
+TEST_P(OneSitesWord, GivesNoStartingServerAFarTime) {
+  host.host_lead = true_time - node::AirClock().at(0);
+  play(millis(2000));
+  EXPECT_LE(-host.host_lead, ClockCheck::kNear);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clocks, OneSitesWord, testing::Values(millis(15), millis(86'400'000)));
+
 }  // namespace
 }  // namespace ranpool::protocol

@@ -263,7 +263,9 @@ TEST_P(AllHosts, GetThePoolsTimeFromAnyOneNodeAfterALeapSecond) {
     most.clock(most.all, 0.02, -kSecondUs);
     Pool one = most;
     spare_only(most, node, 0.08);
-    expect_usual_rate(most, millis(130) + kBackWithin);
+    // One site of several cannot move the others, so it is back once it has stood still for that second.
+    const bool is_outvoted = most.sites > 1 && node == most.all[0];
+    expect_usual_rate(most, millis(is_outvoted ? 1430 : 130) + kBackWithin);
     one.stop("reboot", {node}, 0.05, 0.01);
     expect_usual_rate(one, millis(60) + kBackWithin);
   }
@@ -289,6 +291,35 @@ TEST_P(AllHosts, ThatStartBeforeSlot0ServeOnceTheyAreRight) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Clocks, AllHosts, testing::Values(1, 5));
+
+TEST(Clocks, OneSiteThatIsFarAheadOfAllHostsMovesAndStopsNoOther) {
+  for (const int sites : {2, 5}) {
+    Pool pool(sites);
+    pool.clock(pool.all, 0.02, -kSecondUs);
+    // For longer than the leap second, so that no slot number comes again.
+    pool.add("impair, loss: 1", 0.03, 0.06);
+    pool.stop("reboot", {pool.all.begin() + 1, pool.all.end()}, 0.08, 1.09);
+    pool.add("partition, nodes: [site-0]", 0.08, 1.13);
+    Simulator simulator(pool.scenario(millis(1600)));
+    Simulator quiet(Pool(sites).scenario(millis(1600)));
+    const Nanos from = millis(1210) + kBackWithin;
+    const auto work = work_between(simulator, from, from + kMeasured);
+    const auto usual = work_between(quiet, from - millis(1000), from - millis(1000) + kMeasured);
+    for (int index = 3; index <= 2 * sites; ++index) EXPECT_GE(work[index], usual[index] * 9 / 10) << index;
+    expect_to_be_at_true_time(simulator, {pool.all.begin() + 1, pool.all.end()});
+  }
+}
+
+TEST(Clocks, AServerThatRebootsBesideOneSiteOfTwoGetsThePoolsTimeFromTheOffice) {
+  Pool pool(2);
+  pool.clock(pool.all, 0.02, -kSecondUs);
+  pool.stop("kill", {"site-1"}, 0.03, 0);
+  pool.stop("reboot", {"server-0"}, 0.05, 0.01);
+  Simulator simulator(pool.scenario(millis(100)));
+  simulator.run_until(millis(70));
+  EXPECT_EQ(simulator.counter(kOwner, Counter::clock_unset), 0);
+  EXPECT_NEAR(simulator.counter(kOwner, Counter::clock_correction_ns), millis(1000), micros(100));
+}
 
 TEST(Clocks, ANodeThatTrustsItsHostAirsReplayedSlotsAgain) {
   const auto plays = [](const std::string& bug) {

@@ -16,6 +16,7 @@ struct AttemptAdmission {
   Cause cause = Cause::kCores;
   std::uint8_t tokens = 0;  ///< as in its Offer
   bool is_offered_here = false;
+  bool is_granted = false;  ///< by this server
 };
 
 /// The same for a site's slot.

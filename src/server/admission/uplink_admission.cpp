@@ -192,6 +192,7 @@ void UplinkAdmission::on_answer(const Request& request) {
 
 void UplinkAdmission::grant(UplinkSlot& slot, Attempt& attempt) {
   attempt.admission.state = State::kAnswered;
+  attempt.admission.is_granted = true;
   const Nanos by = slot.is_owner ? grants_.time_of(slot.slot) : kLongAgo;
   if (slot.admission.granted.all() == 0) {
     if (const protocol::SampleWindow window = policy_.samples(slot.slot); window != protocol::SampleWindow{})

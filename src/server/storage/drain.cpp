@@ -39,8 +39,32 @@ bool Drain::was_named() {
   return std::exchange(plans_seen_, sum) != sum;
 }
 
+bool Drain::has_other_pair() const {
+  NodeId first;
+  for (const NodeId server : peers_.contacts()) {
+    if (!peers_.is_reachable(server) || !peers_.is_in_service(server)) continue;
+    if (!first) first = server;
+    if (server != first && context_.settings.apart(first, server)) return true;
+  }
+  return false;
+}
+
+// Such a site hears nothing, or is at fault.
+void Drain::watch_stayers() {
+  if (step_ == Step::kServing || (step_ != Step::kLeft && !has_other_pair())) {
+    stayed_ticks_ = 0;
+  } else if (step_ != Step::kLeft && ++stayed_ticks_ == kPatienceTicks) {
+    for (const Site& site : sites_.all()) {
+      if (site.planned < slot_at(context_.now) - kPatienceTicks / 2) continue;
+      context_.host.log(true, context_.self.name() + " drains without waiting any longer for " +
+                                  NodeId::site(site.index).name() + ", which does not move to other servers");
+    }
+  }
+}
+
 void Drain::tick() {
   advance();
+  watch_stayers();
   using Stage = Liveness::Stage;
   peers_.host().set_stage(context_.shard, step_ == Step::kLeft          ? Stage::kLeft
                                           : step_ == Step::kHandingOver ? Stage::kRetiring

@@ -32,8 +32,7 @@ bool Quota::has_room(const protocol::CopyId& id, std::uint8_t above_mark, const 
       bytes_of_upper(id.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
     return true;
   // Nor may the blocks of a site that has gone, which stay when their upper node is back.
-  if (bytes_of_site(id.user) < limit / 4 / bytes_by_site_.size() && relayer_.hears_upper_of(id.user))
-    return true;
+  if (is_within_share(id.user) && relayer_.hears_upper_of(id.user)) return true;
   if (context_.planted(protocol::PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
   if (held.find(id) != nullptr) return true;
@@ -44,8 +43,16 @@ bool Quota::has_room(const protocol::CopyId& id, std::uint8_t above_mark, const 
   return relayer_.hears_upper_of(id.user) && held.find({id.run, id.user, id.seq - 1}) == nullptr;
 }
 
-bool Quota::fits(std::size_t block_bytes, bool is_awaited) const {
-  return bytes_ + spool_.held_by_others() + footprint(block_bytes) + (is_awaited ? 0 : kReserve) <= ceiling_;
+bool Quota::is_within_share(UserId user) const {
+  return bytes_by_site_[context_.settings.site_of_user(user)] <
+         context_.settings.held_bytes / 4 / bytes_by_site_.size();
+}
+
+// Only its site says that a block is awaited, so the last half of the reserve is for sites that hold little.
+bool Quota::fits(UserId user, std::size_t block_bytes, bool is_awaited) const {
+  const std::size_t after = bytes_ + spool_.held_by_others() + footprint(block_bytes);
+  if (after + (is_awaited ? kReserve / 2 : kReserve) <= ceiling_) return true;
+  return is_within_share(user) && after + (is_awaited ? 0 : kReserve / 4) <= ceiling_;
 }
 
 std::size_t& Quota::bytes_of_upper(UserId user) {

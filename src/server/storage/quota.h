@@ -22,13 +22,14 @@ class Quota {
   /// Whether to admit the block beside those that are `held`. `above_mark` is as in its PlanEntry.
   bool has_room(const protocol::CopyId& id, std::uint8_t above_mark, const HeldBlocks& held);
   /// Whether to hold one that has been decoded. `is_awaited`: its user's stream waits for this very block.
-  bool fits(std::size_t block_bytes, bool is_awaited) const;
+  bool fits(UserId user, std::size_t block_bytes, bool is_awaited) const;
 
   void charge(const HeldBlock& block);
   void refund(const HeldBlock& block);
   void move_site(int site, int from_upper, int to_upper);
 
  private:
+  bool is_within_share(UserId user) const;
   std::size_t& bytes_of_upper(UserId user);
   std::size_t& bytes_of_site(UserId user) { return bytes_by_site_[context_.settings.site_of_user(user)]; }
 

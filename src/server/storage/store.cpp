@@ -83,7 +83,7 @@ HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t di
     }
     return block;
   }
-  if (!quota_.fits(bytes.size(), is_awaited)) {
+  if (!quota_.fits(copy.block.user, bytes.size(), is_awaited)) {
     context_.count(node::Counter::out_of_memory);
     return nullptr;
   }

@@ -1,9 +1,13 @@
 #include "server/uplink/soft_store.h"
 
+#include <random>
+
 namespace ranpool::server {
 namespace {
 
 constexpr std::size_t kChunkBytes = 56'000;
+// A block counts for this much at least, which keeps the table's chains short.
+constexpr std::size_t kLeastBytes = 4096;
 
 }  // namespace
 
@@ -15,8 +19,11 @@ const Kept* SoftStore::Block::earlier(const phy::Pusch& pusch, int transmission)
   return usable ? &candidate : nullptr;
 }
 
-SoftStore::SoftStore(protocol::Context& context, Peers& peers)
-    : context_(context), peers_(peers), blocks_(context.arena, 1 << 12) {}
+SoftStore::SoftStore(protocol::Context& context, Peers& peers, std::size_t most_bytes)
+    : context_(context),
+      peers_(peers),
+      most_bytes_(most_bytes),
+      blocks_(context.arena, 1 << 12, std::random_device()()) {}
 
 SoftStore::Block* SoftStore::touch(const protocol::CopyId& id) {
   Block* block = blocks_.find(id);
@@ -24,8 +31,24 @@ SoftStore::Block* SoftStore::touch(const protocol::CopyId& id) {
   if (block == nullptr) return nullptr;
   block->expires = context_.now + context_.settings.deadline + context_.settings.soft_state_lasts;
   block->hook.unlink();
-  by_age_.push_back(*block);
+  share_of(*block).by_age.push_back(*block);
+  if (block->bytes == 0) recount(*block);
   return block;
+}
+
+void SoftStore::recount(Block& block) {
+  const auto size_of = [](const Buffer& buffer) {
+    return buffer ? Arena::footprint_of_buffer(buffer.size()) : 0;
+  };
+  std::size_t bytes = size_of(block.progress.bytes);
+  for (const Kept& kept : block.kept) bytes += size_of(kept.buffer);
+  bytes = std::max(bytes + sizeof block, kLeastBytes);
+  share_of(block).bytes += bytes - std::exchange(block.bytes, bytes);
+}
+
+void SoftStore::erase(Block& block) {
+  share_of(block).bytes -= block.bytes;
+  blocks_.erase(block);
 }
 
 void SoftStore::keep(const protocol::CopyId& id, Kept kept) {
@@ -35,7 +58,10 @@ void SoftStore::keep(const protocol::CopyId& id, Kept kept) {
   if (transmission + 1 == phy::kMaxTransmissions) {
     if (context_.settings.carrier(kept.reception.pusch.carrier).block_check == protocol::BlockCheck::kCrc)
       return;
-    if (Block* block = blocks_.find(id)) block->kept = {};
+    if (Block* block = blocks_.find(id)) {
+      block->kept = {};
+      recount(*block);
+    }
     return;
   }
   Block* block = touch(id);
@@ -43,18 +69,22 @@ void SoftStore::keep(const protocol::CopyId& id, Kept kept) {
   for (std::size_t later = transmission; later < block->kept.size(); ++later) block->kept[later] = {};
   block->arrived[transmission] = kept.buffer.size();
   block->kept[transmission] = std::move(kept);
+  recount(*block);
 }
 
 void SoftStore::keep_progress(const protocol::CopyId& id, PartialDecoding progress) {
   Block* block = touch(id);
-  if (block != nullptr && (progress.is_whole || !block->progress.is_whole))
-    block->progress = std::move(progress);
+  if (block == nullptr || (block->progress.is_whole && !progress.is_whole)) return;
+  block->progress = std::move(progress);
+  recount(*block);
 }
 
 PartialDecoding SoftStore::take_progress(const protocol::CopyId& id, const phy::Pusch& pusch) {
   Block* block = blocks_.find(id);
-  return block != nullptr && block->progress.is_for(pusch) ? std::exchange(block->progress, {})
-                                                           : PartialDecoding{};
+  if (block == nullptr || !block->progress.is_for(pusch)) return {};
+  PartialDecoding progress = std::exchange(block->progress, {});
+  recount(*block);
+  return progress;
 }
 
 PartialDecoding SoftStore::find_whole(const protocol::CopyId& id, const phy::Pusch& pusch) {
@@ -73,13 +103,15 @@ void SoftStore::forget_unkept(const protocol::CopyId& id, KeptSlots slots, bool 
   for (Kept& kept : block->kept) {
     if (!slots.has(kept.reception.pusch.slot)) kept = {};
   }
-  if (slots.has(block->progress.of.slot)) return;
-  block->progress.is_unkept = true;
-  if (!in_parts) block->progress = {};
+  if (!slots.has(block->progress.of.slot)) {
+    block->progress.is_unkept = true;
+    if (!in_parts) block->progress = {};
+  }
+  recount(*block);
 }
 
 void SoftStore::forget(const protocol::CopyId& id) {
-  if (Block* block = blocks_.find(id)) blocks_.erase(*block);
+  if (Block* block = blocks_.find(id)) erase(*block);
 }
 
 bool SoftStore::prepare(const protocol::CopyId& id, const phy::Pusch& pusch, NodeId partner) {
@@ -134,6 +166,7 @@ bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
   if (!same) {
     if (chunk.offset != 0 || (kept.buffer && chunk.slot < kept.reception.pusch.slot)) return true;
     kept.buffer = context_.arena.buffer(size);
+    recount(*block);
     if (!kept.buffer) return true;
     kept.reception = {pusch, chunk.width, kept.buffer.data()};
     arrived = 0;
@@ -145,7 +178,18 @@ bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
 }
 
 void SoftStore::tick() {
-  while (!by_age_.empty() && by_age_.front().expires <= context_.now) blocks_.erase(by_age_.front());
+  std::size_t bytes = 0;
+  for (auto& [site, share] : shares_) {
+    while (!share.by_age.empty() && share.by_age.front().expires <= context_.now) erase(share.by_age.front());
+    bytes += share.bytes;
+  }
+  while (bytes > most_bytes_) {
+    Block& oldest = std::ranges::max_element(shares_, {}, [](const auto& entry) {
+                      return entry.second.bytes;
+                    })->second.by_age.front();
+    bytes -= oldest.bytes;
+    erase(oldest);
+  }
 }
 
 }  // namespace ranpool::server

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "protocol/block_table.h"
 #include "protocol/pusch_wire.h"
@@ -37,7 +38,8 @@ struct PartialDecoding {
 /// server that lacks one fetches it from its partner when the retransmission is planned, and never waits.
 class SoftStore {
  public:
-  SoftStore(protocol::Context& context, Peers& peers);
+  /// Beyond `most_bytes`, the site that has the most loses its oldest, which costs it only retransmissions.
+  SoftStore(protocol::Context& context, Peers& peers, std::size_t most_bytes);
 
   struct Block : protocol::BlockEntry {
     /// By transmission.
@@ -47,6 +49,7 @@ class SoftStore {
     PartialDecoding progress;
     protocol::ListHook hook;
     Nanos expires = 0;
+    std::size_t bytes = 0;  ///< of the arena, as its site's Share has them
 
     /// Null unless it is whole and may be combined with `pusch`.
     const Kept* earlier(const phy::Pusch& pusch, int transmission) const;
@@ -77,11 +80,21 @@ class SoftStore {
   void tick();
 
  private:
+  struct Share {
+    protocol::List<Block, &Block::hook> by_age;
+    std::size_t bytes = 0;
+  };
+
+  Share& share_of(const Block& block) { return shares_[context_.settings.site_of_user(block.id.user)]; }
   Block* touch(const protocol::CopyId& id);
+  /// After any change of its buffers.
+  void recount(Block& block);
+  void erase(Block& block);
 
   protocol::Context& context_;
   Peers& peers_;
-  protocol::List<Block, &Block::hook> by_age_;
+  std::size_t most_bytes_;
+  std::map<int, Share> shares_;  ///< by site, of those that have had any
   protocol::BlockTable<Block> blocks_;
 };
 

@@ -156,6 +156,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .waiting = header.waiting,
           .attempts = {context.arena, header.total},
           .missing_entries = header.total};
+  slot.partner_was_down = parts_.peers.is_down(slot.partner);
   parts_.peers.work_with(slot.partner);
   if (header.total > 0) parts_.peers.assure(slot.partner);
   parts_.sites.on_plan(site, header.slot, slot.partner);
@@ -223,12 +224,14 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
   Attempt& attempt = slot.attempts[index];
   if (attempt.pusch.pdu.rb_size == 0 || attempt.passed || attempt.samples.whole()) return true;
   if (!attempt.samples) {
+    attempt.mine = slot.is_owner == (index == run.section);
+    // The site has ignored a refusal, or an earlier life granted it.
+    if (attempt.mine && !attempt.admission.is_granted) return true;
     fronthaul::Section section = protocol::uplink_section(context.settings, attempt.pusch);
     section.id = run.section;
     section.width = run.width;
     attempt.samples = {context.arena, section, protocol::fronthaul_limit(context.settings),
                        context.settings.by_symbol};
-    attempt.mine = slot.is_owner == (index == run.section);
   }
   Slice kept = context.keep(datagram, messages);
   if (!attempt.samples || !kept) {
@@ -242,8 +245,10 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
   return true;
 }
 
+// Only the site says that the partner has granted, and it could name one that is long dead. Such work gets
+// what time is left for hedges.
 bool Uplink::is_covering(const UplinkSlot& slot) const {
-  return slot.partner_restarted || parts_.peers.is_absent(slot.partner);
+  return slot.partner_restarted || (parts_.peers.is_absent(slot.partner) && !slot.partner_was_down);
 }
 
 void Uplink::cover(UplinkSlot& slot, Nanos& room, Nanos dearest) {

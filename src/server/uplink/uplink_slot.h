@@ -50,6 +50,7 @@ struct UplinkSlot {
   std::size_t missing_entries = 0;
   SlotAdmission admission;
   bool partner_restarted = false;
+  bool partner_was_down = false;  ///< when the plan came
 
   SiteSlot place() const { return Parts::place(*site, slot, partner); }
   protocol::AttemptId id_of(const Attempt& attempt) const {
