@@ -4,7 +4,7 @@ import random
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 from harness.system import BUILD
 
 EXAMPLES = BUILD / "examples"
@@ -62,6 +62,19 @@ class Examples(FaultTest):
         Path("unmounted").rename(LOG)
         pool.start(pool.upper)
         self.expect_whole_copy(pool)
+
+    @open_bug("W463")
+    def test_receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old(self) -> None:
+        pool = self.begin_to_copy()
+        shutil.copytree(LOG, "backup")
+        pool.until("half has come", lambda: COPY.stat().st_size > SENT.stat().st_size // 2)
+        pool.kill(pool.upper)
+        shutil.rmtree(LOG)
+        Path("backup").rename(LOG)
+        pool.upper.may_exit = True
+        pool.start(pool.upper)
+        pool.until("it stops or serves", lambda: not pool.upper.is_running or not pool.upper.metric("awaits_turn"))
+        self.assertEqual(pool.upper.log().count("starting at byte"), 1)
 
     def test_receiver_does_not_pad_a_file_that_is_shorter_than_its_log_says(self) -> None:
         pool = self.begin_to_copy()
