@@ -150,7 +150,8 @@ bool NodeProcess::run() {
                : make_runtime<live::SharedRuntime>(process, setups());
   });
   return counters.get(node::Counter::lost_blocks) == lost_before &&
-         counters.get(node::Counter::missing_blocks) == 0 && counters.get(node::Counter::runs_in_doubt) == 0;
+         counters.get(node::Counter::missing_blocks) == 0 &&
+         counters.get(node::Counter::runs_in_doubt) == 0 && counters.get(node::Counter::ledgers_behind) == 0;
 }
 
 void NodeProcess::run(const std::function<Runtime(const live::NodeSetup&)>& make) {

@@ -60,6 +60,20 @@ class Accept(FaultTest):
         pool.allow(1.2, pool.pages)
         self.assertEqual(pool.pages(), [])
 
+    def test_upper_node_whose_ledger_is_behind_exits_with_1(self) -> None:
+        load = {"traffic.uplink_load": 0.1, "traffic.downlink_load": 0.1}
+        pool = self.use(Pool(one_host=True, rig=("site", "upper"), settings=load))
+        upper, storage = pool.upper, pool.folder / "shared-ledgers"
+        storage.mkdir()
+        pool.start()
+        pool.until("it delivers", lambda: upper.metric("delivered_total") > 50)
+        pool.stop(upper)
+        shutil.rmtree(storage / "site-0")
+        pool.adopt()
+        pool.start()
+        pool.until("it pages", lambda: upper.metric("ledgers_behind"))
+        self.assertEqual(pool.stop(upper), [1])
+
 
 class Adopt(FaultTest):
     def test_adopt_for_a_node_that_runs_lets_no_later_start_through(self) -> None:
