@@ -7,6 +7,7 @@
 #include "daemon/joined.h"
 #include "daemon/map_following.h"
 #include "daemon/state_file.h"
+#include "daemon/withdrawal_keeper.h"
 #include "live/name_watch.h"
 #include "ops/key_watch.h"
 #include "ops/monitor.h"
@@ -110,6 +111,7 @@ class Attendant {
   std::optional<ops::Chore> saving_;
   /// Apart, so that a disk that holds up the facts holds up no revocation.
   std::optional<ops::Chore> reading_keys_;
+  std::optional<WithdrawalKeeper> withdrawals_;
 };
 
 }  // namespace ranpool::daemon

@@ -3,13 +3,11 @@
 #include <fmt/core.h>
 
 #include <atomic>
-#include <sstream>
 #include <thread>
 
 #include "daemon/joined.h"
 #include "membership/http_client.h"
 #include "ops/key_report.h"
-#include "ops/metrics.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -20,27 +18,18 @@ constexpr membership::Millis kPatience(5000);
 struct Process {
   live::Address address;
   std::vector<NodeId> nodes;
-  std::map<NodeId, ops::KeyReport> reports = {};
+  std::map<NodeId, ops::KeyClaim> claims = {};
   std::string silence = "does not tell of its keys";
-  std::uint32_t configuration = 0;
+  node::Key nonce = node::random_key();
 };
-
-std::uint32_t configuration_in(const std::string& metrics) {
-  const std::size_t at = metrics.find('}', metrics.find(ops::kConfigurationMetric + std::string("{")));
-  std::uint32_t version = 0;
-  if (at != std::string::npos) std::istringstream(metrics.substr(at + 1, 16)) >> version;
-  return version;
-}
 
 void ask(Process& process) {
   const membership::EtcdConfig plain;
   try {
-    const std::string url = fmt::format("http://{}/metrics", process.address.text());
-    const std::string metrics = membership::HttpClient(plain).post({url, "", "", kPatience}, {}).body;
-    process.configuration = configuration_in(metrics);
-    for (const NodeId node : process.nodes) {
-      if (const auto report = ops::find_key_report(metrics, node)) process.reports[node] = *report;
-    }
+    const std::string url =
+        fmt::format("http://{}{}?{}", process.address.text(), ops::kKeysPage, node::to_hex(process.nonce));
+    process.claims =
+        ops::read_key_claims(membership::HttpClient(plain).post({url, "", "", kPatience}, {}).body);
   } catch (const std::runtime_error& error) {
     process.silence = fmt::format("does not answer: {}", error.what());
   }
@@ -57,12 +46,15 @@ void ask_all(std::vector<Process>& processes) {
 }
 
 /// Empty if it has the keys, and would have them after a restart.
-std::string fault_of(const ops::KeyReport& report, const ops::KeyFile& master) {
-  const bool is_site = report.node.kind() == NodeKind::kSite;
-  if (report.refuses_file)
-    return fmt::format("has version {}, and refuses its file: its log says why", report.version);
-  if (report.digest == (is_site ? master.of_site(report.node.index()) : master).digest()) return "";
-  return fmt::format("has other keys, of version {}", report.version);
+std::string fault_of(const Process& process, NodeId node, const ops::KeyFile& master) {
+  const ops::KeyClaim& claim = process.claims.at(node);
+  const ops::KeyFile file = node.kind() == NodeKind::kSite ? master.of_site(node.index()) : master;
+  if (claim.refuses_file)
+    return fmt::format("has version {}, and refuses its file: its log says why", claim.version);
+  if (claim.digest != file.digest()) return fmt::format("has other keys, of version {}", claim.version);
+  return claim.is_proven(node, file, process.nonce)
+             ? ""
+             : "claims to have the keys, and cannot prove it: does another host answer for it?";
 }
 
 std::optional<membership::PoolMap> try_pool_map(const std::filesystem::path& folder,
@@ -102,14 +94,14 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
   };
   for (const Process& process : processes) {
     for (const NodeId node : process.nodes) {
-      if (!process.reports.contains(node)) {
+      if (!process.claims.contains(node)) {
         note_silent(node, process.silence);
-      } else if (std::string fault = fault_of(process.reports.at(node), master); !fault.empty()) {
+      } else if (std::string fault = fault_of(process, node, master); !fault.empty()) {
         behind[node] = std::move(fault);
-      } else if (process.configuration > settings.version) {
+      } else if (process.claims.at(node).configuration > settings.version) {
         behind[node] =
             fmt::format("has version {} of the configuration, whose nodes this folder does not know",
-                        process.configuration);
+                        process.claims.at(node).configuration);
       }
     }
   }

@@ -8,8 +8,9 @@
 
 namespace ranpool::daemon {
 
-/// Asks each node of the pool in `folder` for its metrics. Returns those that are not known to hold the keys
-/// of this master, each with the cause. A silent node is among them unless the pool map has it out.
+/// Asks each node of the pool in `folder` to prove which keys it has. Returns those that are not known to
+/// hold the keys of this master, each with the cause. A silent node is among them unless the pool map has it
+/// out.
 std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
                                                  const std::filesystem::path& folder,
                                                  const protocol::Settings& settings,

@@ -70,6 +70,13 @@ std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& 
   return open_etcd(folder, "/config");
 }
 
+std::vector<std::unique_ptr<MapStore>> open_withdrawal_stores(const std::filesystem::path& folder) {
+  std::vector<std::unique_ptr<MapStore>> stores;
+  stores.push_back(std::make_unique<FileStore>(folder / "withdrawn-keys.txt"));
+  if (has_etcd(folder)) stores.push_back(open_etcd(folder, "/withdrawn-keys"));
+  return stores;
+}
+
 Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId node) {
   const auto own = [&](const char* extension) {
     return node ? std::make_shared<FileStore>(folder / (node.name() + extension)) : nullptr;

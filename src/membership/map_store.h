@@ -48,6 +48,8 @@ std::unique_ptr<MapStore> open_turn_store(const std::filesystem::path& folder,
                                           const protocol::Settings& settings);
 /// And for the Configuration.
 std::unique_ptr<MapStore> open_configuration_store(const std::filesystem::path& folder);
+/// And for the record of withdrawn keys: a file in the folder, and then etcd's key if there is one.
+std::vector<std::unique_ptr<MapStore>> open_withdrawal_stores(const std::filesystem::path& folder);
 
 struct Stores {
   std::shared_ptr<MapStore> map;

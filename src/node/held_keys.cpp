@@ -9,7 +9,11 @@ void HeldKeys::replace(const Keyring& used, const Keyring& also_accepted) {
   Table table;
   if (used.pool) table.pool = {kept(*used.pool), also_accepted.pool ? kept(*also_accepted.pool) : nullptr};
   table.site_count = used.sites.size();
-  if (!used.sites.empty()) table.sites.resize(used.sites.rbegin()->first + 1);
+  // The count goes on through a time with no key.
+  for (const Pair& was : shared_->tables.empty() ? std::vector<Pair>() : this->table().sites)
+    table.sites.push_back({.keying = static_cast<std::uint16_t>(was.keying + 1)});
+  if (!used.sites.empty())
+    table.sites.resize(std::max<std::size_t>(table.sites.size(), used.sites.rbegin()->first + 1));
   for (const auto& [site, key] : used.sites) {
     const auto other = also_accepted.sites.find(site);
     const Pair was = shared_->tables.empty() ? Pair{} : of_site(site);

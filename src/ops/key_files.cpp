@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/error.h"
 #include "live/durable_file.h"
@@ -15,15 +17,31 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOfAnotherMaster = " was made from a master key that is not in this folder";
 
-live::Descriptor lock(const fs::path& folder) {
-  live::Descriptor held(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (held.number() < 0)
-    throw InputError(fmt::format("{}: {}", folder.string(), std::generic_category().message(errno)));
-  // Some network file systems lock no folder.
-  if (flock(held.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
-    throw InputError(folder.string() + ": another command is changing these keys");
-  return held;
-}
+// On a file, since a folder's lock holds on one host only. The file goes with the lock, so that it stays
+// neither among the keys nor in another user's way.
+class FolderLock {
+ public:
+  explicit FolderLock(const fs::path& folder)
+      : path_(folder / ".lock"), file_(open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600)) {
+    // Whoever cannot write there changes nothing.
+    if (file_.number() < 0 && fs::is_directory(folder) && access(folder.c_str(), W_OK) != 0) return;
+    if (file_.number() < 0)
+      throw InputError(fmt::format("{}: {}", folder.string(), std::generic_category().message(errno)));
+    struct stat held {};
+    struct stat named {};
+    // Some network file systems lock nothing.
+    if ((flock(file_.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) ||
+        fstat(file_.number(), &held) != 0 || stat(path_.c_str(), &named) != 0 || held.st_ino != named.st_ino)
+      throw InputError(folder.string() + ": another command is changing these keys");
+  }
+  FolderLock(const FolderLock&) = delete;
+  FolderLock& operator=(const FolderLock&) = delete;
+  ~FolderLock() { unlink(path_.c_str()); }
+
+ private:
+  fs::path path_;
+  live::Descriptor file_;
+};
 
 std::map<int, KeyFile> read_sites(const fs::path& folder, const KeyFile& master) {
   std::map<int, KeyFile> sites;
@@ -48,7 +66,7 @@ int generate_keys(const fs::path& folder, int sites) {
   if (fs::create_directories(folder, error)) fs::permissions(folder, fs::perms::owner_all);
   if (error) throw InputError(fmt::format("{}: {}", folder.string(), error.message()));
 
-  const live::Descriptor locked = lock(folder);
+  const FolderLock locked(folder);
   const fs::path master_file = folder / kMasterKeyFile;
   const bool had_master = fs::exists(master_file);
   const KeyFile master = had_master ? KeyFile::read(master_file) : KeyFile{.key = node::random_key()};
@@ -89,7 +107,7 @@ void take_step(KeyFile& master, KeyStep step) {
 }
 
 std::vector<std::string> change_keys(const fs::path& folder, const std::function<void(KeyFile&)>& change) {
-  const live::Descriptor locked = lock(folder);
+  const FolderLock locked(folder);
   const KeyFile before = KeyFile::read(folder / kMasterKeyFile);
   const std::map<int, KeyFile> sites = read_sites(folder, before);
   KeyFile master = before;

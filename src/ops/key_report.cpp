@@ -11,6 +11,18 @@ namespace {
 constexpr const char* kVersion = "ranpool_key_version";
 constexpr const char* kRefused = "ranpool_key_file_refused";
 
+std::string line_of(NodeId node, const KeyClaim& claim) {
+  return fmt::format("{} {} {} {:d} {}", node.name(), claim.version, claim.digest, claim.refuses_file,
+                     claim.configuration);
+}
+
+// An HMAC under the newest key, since the one that is being replaced may have been stolen. No label of a
+// derived key begins with this word.
+std::string proof_of(NodeId node, const KeyClaim& claim, const KeyFile& file, const node::Key& nonce) {
+  return node::to_hex(node::derive_key(
+      file.next.value_or(file.key), fmt::format("claim {} {}", node::to_hex(nonce), line_of(node, claim))));
+}
+
 }  // namespace
 
 void add_key_metrics(const std::vector<KeyReport>& reports, std::vector<prometheus::MetricFamily>& families) {
@@ -24,24 +36,37 @@ void add_key_metrics(const std::vector<KeyReport>& reports, std::vector<promethe
     metric.label = {{"kind", report.node.kind_name()}, {"node", report.node.name()}};
     metric.gauge.value = report.refuses_file ? 1 : 0;
     refused.metric.push_back(metric);
-    metric.label.push_back({"digest", report.digest});
-    metric.gauge.value = static_cast<double>(report.version);
+    metric.label.push_back({"digest", report.file.digest()});
+    metric.gauge.value = static_cast<double>(report.file.version);
     versions.metric.push_back(metric);
   }
   families.push_back(std::move(versions));
   families.push_back(std::move(refused));
 }
 
-std::optional<KeyReport> find_key_report(const std::string& metrics, NodeId node) {
-  const std::string labels = fmt::format(R"({{kind="{}",node="{}")", node.kind_name(), node.name());
-  const std::string start = kVersion + labels + ",digest=\"";
-  const std::size_t at = metrics.find(start);
-  if (at == std::string::npos) return std::nullopt;
-  std::istringstream rest(metrics.substr(at + start.size(), 64));
-  KeyReport report{node, 0, "", metrics.find(kRefused + labels + "} 0") == std::string::npos};
-  char brace = 0;
-  if (!(std::getline(rest, report.digest, '"') >> brace >> report.version)) return std::nullopt;
-  return report;
+bool KeyClaim::is_proven(NodeId node, const KeyFile& file, const node::Key& nonce) const {
+  return proof == proof_of(node, *this, file, nonce);
+}
+
+std::string write_key_claims(const std::vector<KeyReport>& reports, std::uint32_t configuration,
+                             const node::Key& nonce) {
+  std::string page;
+  for (const auto& [node, file, refuses_file] : reports) {
+    const KeyClaim claim{file.version, file.digest(), refuses_file, configuration};
+    page += fmt::format("{} {}\n", line_of(node, claim), proof_of(node, claim, file, nonce));
+  }
+  return page;
+}
+
+std::map<NodeId, KeyClaim> read_key_claims(const std::string& page) {
+  std::map<NodeId, KeyClaim> claims;
+  std::istringstream in(page);
+  std::string name;
+  for (KeyClaim claim; in >> name >> claim.version >> claim.digest >> claim.refuses_file >>
+                       claim.configuration >> claim.proof;) {
+    if (const std::optional<NodeId> node = NodeId::parse(name)) claims[*node] = claim;
+  }
+  return claims;
 }
 
 }  // namespace ranpool::ops

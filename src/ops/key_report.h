@@ -1,10 +1,11 @@
 #pragma once
 
-#include <optional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
+#include "ops/key_file.h"
 
 namespace prometheus {
 struct MetricFamily;
@@ -12,16 +13,31 @@ struct MetricFamily;
 
 namespace ranpool::ops {
 
-/// What a node's metrics say of its keys.
+/// Its query is a nonce.
+inline constexpr const char* kKeysPage = "/keys";
+
+/// The keys that a node uses.
 struct KeyReport {
   NodeId node;
-  std::int64_t version = 0;
-  std::string digest;
+  KeyFile file;
   bool refuses_file = false;
 };
 
+/// What a node says of them on that page. Anybody could, so a rotation goes only by what is proven.
+struct KeyClaim {
+  std::int64_t version = 0;
+  std::string digest;
+  bool refuses_file = false;
+  std::uint32_t configuration = 0;
+  std::string proof = {};
+
+  /// Whether a holder of that file has made it, for this nonce.
+  bool is_proven(NodeId node, const KeyFile& file, const node::Key& nonce) const;
+};
+
 void add_key_metrics(const std::vector<KeyReport>& reports, std::vector<prometheus::MetricFamily>& families);
-/// From the text of /metrics.
-std::optional<KeyReport> find_key_report(const std::string& metrics, NodeId node);
+std::string write_key_claims(const std::vector<KeyReport>& reports, std::uint32_t configuration,
+                             const node::Key& nonce);
+std::map<NodeId, KeyClaim> read_key_claims(const std::string& page);
 
 }  // namespace ranpool::ops

@@ -22,6 +22,7 @@ void try_to_sync(const std::filesystem::path& path) {
 
 KeyWatch::KeyWatch(Options options) : options_(std::move(options)) {
   for (const NodeId node : options_.nodes) sources_.push_back({node, read(node)});
+  for (const Source& source : sources_) withdrawals_.note(source.taken, source.taken);
   hold();
 }
 
@@ -37,6 +38,21 @@ void KeyWatch::cover(int site_count) {
   hold();
 }
 
+std::string KeyWatch::withdrawals() const {
+  const std::scoped_lock lock(mutex_);
+  return withdrawals_.text();
+}
+
+bool KeyWatch::withdraw(const std::string& text) {
+  std::unique_lock lock(mutex_);
+  withdrawals_.merge(text);
+  const KeyFile& master = sources_.front().taken;
+  if (withdrawals_.without_them(master) == master) return false;
+  lock.unlock();
+  hold();
+  return true;
+}
+
 void KeyWatch::hold() {
   const std::scoped_lock lock(mutex_);
   node::Keyring used;
@@ -50,14 +66,16 @@ void KeyWatch::hold() {
       add_site(source.node.index(), source.taken);
       continue;
     }
-    used.pool = node::derive_pool_key(source.taken.key);
-    if (const auto other = source.taken.also_accepted()) also_accepted.pool = node::derive_pool_key(*other);
-    for (int site = 0; site < options_.site_count; ++site) add_site(site, source.taken.of_site(site));
+    const std::optional<KeyFile> master = withdrawals_.without_them(source.taken);
+    if (!master) continue;
+    used.pool = node::derive_pool_key(master->key);
+    if (const auto other = master->also_accepted()) also_accepted.pool = node::derive_pool_key(*other);
+    for (int site = 0; site < options_.site_count; ++site) add_site(site, master->of_site(site));
   }
   held_.replace(used.bound_to(options_.epoch), also_accepted.bound_to(options_.epoch));
 }
 
-bool KeyWatch::take_if_newer(Source& source) const {
+bool KeyWatch::take_if_newer(Source& source) {
   const std::filesystem::path file = key_file(options_.folder, source.node);
   // A pipe gave its key once, and to open it again would wait for ever.
   if (std::error_code unknown; is_fifo(file, unknown)) return false;
@@ -72,6 +90,7 @@ bool KeyWatch::take_if_newer(Source& source) const {
   try_to_sync(file);
   try_to_sync(options_.folder);
   const std::scoped_lock lock(mutex_);
+  withdrawals_.note(source.taken, found);
   source.taken = std::move(found);
   source.heard.reset();
   return true;
@@ -107,8 +126,7 @@ void KeyWatch::look(live::News& news) {
 std::vector<KeyReport> KeyWatch::reports() const {
   std::vector<KeyReport> all;
   all.reserve(sources_.size());
-  for (const Source& source : sources_)
-    all.push_back({source.node, source.taken.version, source.taken.digest(), !source.refusal.empty()});
+  for (const Source& source : sources_) all.push_back({source.node, source.taken, !source.refusal.empty()});
   return all;
 }
 

@@ -7,6 +7,7 @@
 #include "node/held_keys.h"
 #include "ops/key_file.h"
 #include "ops/key_report.h"
+#include "ops/key_withdrawals.h"
 
 namespace ranpool::ops {
 
@@ -36,6 +37,11 @@ class KeyWatch {
   /// The pool now has so many sites. Another thread than that of `look` may say so, and waits for no disk.
   void cover(int site_count);
 
+  // For a server or an upper node, from any thread. The texts are those of KeyWithdrawals.
+  std::string withdrawals() const;
+  /// Stops using those keys, whatever its file says. Returns whether the file has any of them.
+  bool withdraw(const std::string& text);
+
  private:
   struct Source {
     NodeId node;
@@ -46,13 +52,14 @@ class KeyWatch {
   };
 
   KeyFile read(NodeId node) const;
-  bool take_if_newer(Source& source) const;
+  bool take_if_newer(Source& source);
   void hold();
 
   /// For changes of the count of sites, of what has been taken, and of what is held.
   mutable std::mutex mutex_;
   Options options_;
   std::vector<Source> sources_;
+  KeyWithdrawals withdrawals_{options_.epoch};
   node::HeldKeys held_;
 };
 

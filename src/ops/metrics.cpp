@@ -138,6 +138,13 @@ class MetricsServer::Collector {
     keys_ = std::move(keys);
   }
 
+  PageServer::Reply claim_keys(std::string_view query) const {
+    const std::optional<node::Key> nonce = node::key_from_hex(query);
+    if (!nonce) return {"this page is for `ranpool keys`, which sends a nonce\n", false};
+    const std::scoped_lock lock(mutex_);
+    return {write_key_claims(keys_, configuration_, *nonce)};
+  }
+
   std::vector<prometheus::MetricFamily> collect() const {
     ++scrapes_;
     std::vector<prometheus::MetricFamily> families;
@@ -171,7 +178,7 @@ class MetricsServer::Collector {
     families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
     for (const NodeId spare : spares_) raise(families.back(), {{"spare", spare.name()}});
     families.push_back(
-        flags(kConfigurationMetric, "the version of the configuration that the node has taken"));
+        flags("ranpool_configuration_version", "the version of the configuration that the node has taken"));
     for (const Watched& node : nodes_) {
       raise(families.back(), labels_of(node));
       families.back().metric.back().gauge.value = configuration_;
@@ -195,13 +202,17 @@ MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes, 
     : address_(address), health_(health), collector_(std::make_unique<Collector>(std::move(nodes))) {}
 
 void MetricsServer::listen() {
-  const auto scrape = [this] {
+  const auto scrape = [this](std::string_view /*query*/) {
     return PageServer::Reply{prometheus::TextSerializer().Serialize(collector_->collect())};
   };
   std::vector<PageServer::Page> pages = {{"/metrics", "text/plain; version=0.0.4; charset=utf-8", scrape}};
+  pages.push_back(
+      {kKeysPage, "text/plain", [this](std::string_view query) { return collector_->claim_keys(query); }});
   if (health_ != nullptr) {
-    pages.push_back({"/healthz", "text/plain", [this] { return ok_unless(health_->why_unhealthy()); }});
-    pages.push_back({"/readyz", "text/plain", [this] { return ok_unless(health_->why_unready()); }});
+    pages.push_back({"/healthz", "text/plain",
+                     [this](std::string_view /*query*/) { return ok_unless(health_->why_unhealthy()); }});
+    pages.push_back({"/readyz", "text/plain",
+                     [this](std::string_view /*query*/) { return ok_unless(health_->why_unready()); }});
   }
   try {
     server_ = std::make_unique<PageServer>(address_, std::move(pages));

@@ -11,8 +11,6 @@
 
 namespace ranpool::ops {
 
-inline constexpr const char* kConfigurationMetric = "ranpool_configuration_version";
-
 inline constexpr const char* kScrapeFile = "prometheus.yml";
 inline constexpr const char* kAlertsFile = "alerts.yml";
 

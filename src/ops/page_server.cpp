@@ -96,16 +96,17 @@ class PageServer::Listener {
   }
 
   void answer(const std::shared_ptr<Client>& client) const {
-    const auto target = client->request.target();
+    const std::string target(client->request.target());
+    const std::size_t mark = target.find('?');
     http::response<http::string_body>& response = client->response;
-    const auto page = std::ranges::find(pages_, std::string(target.substr(0, target.find('?'))), &Page::path);
+    const auto page = std::ranges::find(pages_, target.substr(0, mark), &Page::path);
     if (page == pages_.end()) {
       response.result(http::status::not_found);
     } else if (client->request.method() != http::verb::get) {
       response.result(http::status::method_not_allowed);
     } else {
       response.set(http::field::content_type, page->content_type);
-      Reply reply = page->write();
+      Reply reply = page->write(mark == std::string::npos ? "" : target.substr(mark + 1));
       if (!reply.is_ok) response.result(http::status::service_unavailable);
       response.body() = std::move(reply.text);
     }

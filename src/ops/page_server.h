@@ -20,7 +20,7 @@ class PageServer {
   struct Page {
     std::string path;
     std::string content_type;
-    std::function<Reply()> write;
+    std::function<Reply(std::string_view query)> write;
   };
 
   /// Port 0 takes a free one. Its thread takes the CPUs and the priority of the calling one. Throws

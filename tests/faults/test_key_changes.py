@@ -1,5 +1,9 @@
 """The master key is rotated, and a site's revoked, while the pool serves."""
 
+import http.server
+import socketserver
+import threading
+
 from harness import FaultTest, Node, Pool, now, ranpool
 from harness.growth import apply, expect_all_served, join, wanted
 from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys, rejected
@@ -221,3 +225,69 @@ class KeyChanges(FaultTest):
         pool.expect_service()
         self.assertEqual([rejected(node) for node in pool.nodes], [0] * len(pool.nodes))
         pool.judge()
+
+    def test_old_master_lets_no_revoked_key_back_in_without_a_store(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2))
+        office, stolen = pool.servers + pool.uppers, pool.sites[1]
+        old_master = (KEYS / "master").read_text()
+        keys(pool, "revoke", stolen.name)
+        hand_out(pool, *office)
+        pool.expect("it hears nobody", lambda: stolen.get("/readyz")[0] == 503)
+        pool.allow(3, lambda: all((node.folder / "withdrawn-keys.txt").exists() for node in office))
+        for node in office:
+            pool.power_off(node)
+            file_of(node).write_text(old_master)
+            pool.start(node)
+            pool.expect_service(50, pool.site)
+        self.expect_unheard(pool, stolen)
+        pool.expect("it says so", lambda: "its key file is old" in pool.upper.log())
+
+    def return_after(self, steps: list[list[str]]) -> tuple[Pool, Node]:
+        """A server is off through those commands, and starts with its old file. So does site-1."""
+        pool = self.with_own_keys(Pool(sites=2, etcd=True))
+        etcd, off = pool.etcd, [pool.servers[0], pool.sites[1]]
+        assert etcd
+        pool.kill(*off)
+        for step in steps:
+            keys(pool, *step)
+            hand_out(pool, *pool.running())
+        pool.allow(3, lambda: etcd.text("/withdrawn-keys"))
+        pool.start(off[0])
+        pool.until("it runs", off[0].metrics)
+        pool.allow(3, lambda: "its key file is old" in off[0].log())
+        pool.start(off[1])
+        return pool, off[0]
+
+    def test_server_that_was_off_through_a_revocation_refuses_that_key(self) -> None:
+        pool, _ = self.return_after([["revoke", "site-1"]])
+        self.expect_unheard(pool, pool.sites[1])
+
+    def test_server_that_was_off_through_a_rotation_refuses_the_retired_key(self) -> None:
+        without = "--without=server-0,site-1"
+        pool, server = self.return_after([["stage"], ["switch", without], ["retire", without]])
+        heard = server.metric("datagrams_in_total")
+        self.expect_unheard(pool, pool.sites[1])
+        pool.allow(0.2)
+        self.assertEqual(server.metric("datagrams_in_total"), heard)
+        hand_out(pool, *pool.nodes)
+        pool.expect("it is ready", lambda: server.get("/readyz")[0] == 200)
+
+    def test_copied_answers_bring_no_step_of_a_rotation(self) -> None:
+        pool = self.with_own_keys(Pool())
+        absent, other = pool.servers[:2]
+        pool.kill(absent)
+        keys(pool, "stage")
+        hand_out(pool, *pool.running())
+
+        class Impostor(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(other.get(self.path)[1].replace(other.name, absent.name).encode())
+
+        socketserver.TCPServer.allow_reuse_address = True
+        with absent.host.inside():
+            impostor = self.enterContext(socketserver.TCPServer((absent.host.address, absent.port), Impostor))
+        threading.Thread(target=impostor.serve_forever).start()
+        self.addCleanup(impostor.shutdown)
+        self.expect_refusal(pool, "switch", REFUSED, "server-0 claims to have the keys, and cannot prove it")

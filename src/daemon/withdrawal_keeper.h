@@ -1,0 +1,31 @@
+#pragma once
+
+#include <future>
+#include <thread>
+
+#include "membership/map_store.h"
+#include "ops/key_watch.h"
+
+namespace ranpool::daemon {
+
+/// Keeps a server's or an upper node's ops::KeyWithdrawals in its folder and in the map's store, and gives it
+/// what those have when it starts. So a start with an old key file lets no revoked or retired key back in.
+class WithdrawalKeeper {
+ public:
+  /// It waits for the stores, but only briefly, since a server needs none to start. `keys` and `news` outlive
+  /// it.
+  WithdrawalKeeper(const std::filesystem::path& folder, ops::KeyWatch& keys, live::News& news);
+
+ private:
+  void keep(membership::MapStore& store, std::promise<void> first_try, const std::stop_token& stop);
+  /// Returns whether the store has answered.
+  bool learn(membership::MapStore& store, const std::stop_token& stop);
+
+  ops::KeyWatch& keys_;
+  live::News& news_;
+  std::atomic<bool> has_told_ = false;
+  std::vector<std::unique_ptr<membership::MapStore>> stores_;
+  std::vector<std::jthread> threads_;  ///< one for each, since either may hang
+};
+
+}  // namespace ranpool::daemon
