@@ -33,7 +33,7 @@ Follower::Follower(const protocol::Settings& settings, Stores stores, Process pr
       process_(std::move(process)),
       followed_(followed_by(settings, process_.nodes)) {
   set_gauge(node::Counter::map_unreachable, 1);
-  if (!process_.nodes.empty()) heard_ = process_.nodes.front().counters->get(node::Counter::datagrams_in);
+  if (!process_.nodes.empty()) heard_ = process_.nodes.front().counters->get(node::Counter::fresh_datagrams);
 }
 
 std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
@@ -70,7 +70,7 @@ void Follower::enter_folder(const std::stop_token& stop) {
   if (process_.nodes.empty() || (has_entered_folder_ && !keeper_.has_forgotten(*obeyed_))) return;
   const auto& [id, counters, folder] = process_.nodes.front();
   if (id.kind() != NodeKind::kServer || folder == 0) return;
-  const std::int64_t heard = counters->get(node::Counter::datagrams_in);
+  const std::int64_t heard = counters->get(node::Counter::fresh_datagrams);
   if (std::exchange(heard_, heard) != heard)
     has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop);
 }

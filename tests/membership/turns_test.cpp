@@ -24,7 +24,7 @@ struct Player {
 
   void look() { follower.look({}); }
   void hear_and_look() {
-    counters.add(Counter::datagrams_in);
+    counters.add(Counter::fresh_datagrams);
     look();
   }
   void hear_site(node::FolderId from) {
