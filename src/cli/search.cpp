@@ -80,7 +80,7 @@ void print_totals(const search::Result& result, std::uint64_t first_seed, double
   fmt::print(
       "{} nodes were restored and {} replaced, and {} ledgers adopted. {} blocks came late and {} twice, "
       "with "
-      "their flags. {} were lost with a page, and {} with none where an assumption was broken.\n",
+      "their flags. {} were lost with a page, and {} with none.\n",
       c.restores, c.replacements, c.adoptions, c.blocks_late, c.blocks_repeated, c.blocks_paged_for,
       c.blocks_unseen);
 }

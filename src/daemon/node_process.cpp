@@ -95,6 +95,17 @@ void NodeProcess::keep_folder_ids() {
   }
 }
 
+std::atomic<std::uint64_t>* NodeProcess::age_of(NodeId node) {
+  if (options_.supervised || !state_.saved || node.kind() != NodeKind::kSite) return nullptr;
+  try {
+    return &ages_.try_emplace(node, id_of(state_.file), node).first->second.word();
+  } catch (const std::system_error& error) {
+    news_.post({true, fmt::format("{} cannot tell whether an older state was put back: {}", node.name(),
+                                  error.what())});
+    return nullptr;
+  }
+}
+
 live::Environment NodeProcess::environment() {
   live::Environment process{&memory_.counters(nodes_.front()), keys_.held(), cpus_};
   process.fingerprint = protocol::fingerprint_of(deployment_.settings);
@@ -129,6 +140,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().turns = &turns_;
     all.back().folder = folder_ids_.at(node);
     all.back().memory = id_of(state_.file);
+    all.back().memory_age = age_of(node);
     all.back().news = &news_;
     all.back().carriers = memory_.carrier_counters(node);
     all.back().clock = &memory_.control(node).clock;

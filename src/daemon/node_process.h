@@ -4,6 +4,7 @@
 
 #include "daemon/editions.h"
 #include "daemon/joined.h"
+#include "daemon/memory_age.h"
 #include "daemon/role.h"
 #include "daemon/spool_places.h"
 #include "daemon/state_file.h"
@@ -40,6 +41,7 @@ class NodeProcess {
  private:
   std::size_t threads() const;
   void keep_folder_ids();
+  std::atomic<std::uint64_t>* age_of(NodeId node);
   live::Environment environment();
   std::vector<live::NodeSetup> setups();
   void make_and_run(const std::function<Runtime()>& make);
@@ -66,6 +68,7 @@ class NodeProcess {
   live::News news_;
   Editions editions_{options_.folder, deployment_, known_map_, keys_, news_};
   std::map<NodeId, node::FolderId> folder_ids_;
+  std::map<NodeId, MemoryAge> ages_;
   std::unique_ptr<live::FileDisk, live::FileDisk::Closer> disk_;
   SpoolClaim spool_claim_;
 };

@@ -31,6 +31,7 @@ struct NodeSetup {
   node::Turns* turns = nullptr;
   node::FolderId folder = 0;
   std::uint64_t memory = 0;
+  std::atomic<std::uint64_t>* memory_age = nullptr;
   News* news = nullptr;
   /// Without it, the node starts at the timebase's time.
   node::AirClock* clock = nullptr;
@@ -87,6 +88,7 @@ class HostedNode final : public node::Host {
   Boot boot() const override { return boot_; }
   node::FolderId folder_id() const override { return setup_.folder; }
   std::uint64_t memory_id() const override { return setup_.memory; }
+  std::atomic<std::uint64_t>* memory_age() override { return setup_.memory_age; }
   void send(Bytes datagram) override;
   void send_in_place(MutableBytes datagram, const Buffer& memory) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }

@@ -29,10 +29,12 @@ bool Follower::Trouble::is_news(std::string cause) {
 Follower::Follower(const protocol::Settings& settings, Stores stores, Process process)
     : settings_(&settings),
       store_(stores.map),
+      turn_store_(stores.turns),
       keeper_(settings, std::move(stores)),
       process_(std::move(process)),
       followed_(followed_by(settings, process_.nodes)) {
   set_gauge(node::Counter::map_unreachable, 1);
+  if (has_server()) process_.known_map->learn_warrants(std::nullopt);
   if (!process_.nodes.empty()) heard_ = process_.nodes.front().counters->get(node::Counter::fresh_datagrams);
 }
 
@@ -52,6 +54,7 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
     if (process_.turns != nullptr) {
       keeper_.serve(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
     } else if (has_map) {
+      read_warrants(stop);
       enter_folder(stop);
     }
     if (turn_trouble_.end()) process_.log(false, "the store of turns is back");
@@ -63,6 +66,20 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
                                        : "cannot enter its folder's id, so it retires no earlier one yet",
                                    error.what()));
   }
+}
+
+bool Follower::has_server() const {
+  return !process_.nodes.empty() && process_.nodes.front().id.kind() == NodeKind::kServer;
+}
+
+// The upper nodes tell it of each change. This is for what it missed while it was down or out of service.
+void Follower::read_warrants(const std::stop_token& stop) {
+  if (!has_server() || has_read_warrants_) return;
+  node::KnownMap::Warrants warrants;
+  const TurnBook book = turn_book_of(*turn_store_, turn_store_->read(stop), *settings_);
+  for (const auto& [site, turn] : book.turns) warrants[site] = turn.warrant;
+  process_.known_map->learn_warrants(std::move(warrants));
+  has_read_warrants_ = true;
 }
 
 // Only while it hears its peers: a start that does not have the address replaces nothing.
@@ -150,6 +167,7 @@ void Follower::obey(const PoolMap& pool_map) {
     if (changed && changes++ == 0) news = fmt::format("{} is {}", node.name(), name_of(state));
   }
   obeyed_ = pool_map;
+  has_read_warrants_ = false;
   if (process_.on_pool_map) process_.on_pool_map(pool_map);
   set_gauge(node::Counter::map_version, pool_map.version());
   if (changes == 0) return;

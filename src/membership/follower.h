@@ -66,6 +66,8 @@ class Follower {
   std::optional<MapStore::Stored> follow_map(const std::stop_token& stop);
   void follow_configuration(const MapStore::Stored& map, const std::stop_token& stop);
   void keep_turns(bool has_map, const std::stop_token& stop);
+  bool has_server() const;
+  void read_warrants(const std::stop_token& stop);
   void enter_folder(const std::stop_token& stop);
   void stop_retired();
   bool is_retired(NodeId node) const { return retired_.contains(node); }
@@ -75,13 +77,15 @@ class Follower {
 
   const protocol::Settings* settings_;
   std::shared_ptr<MapStore> store_;
+  std::shared_ptr<MapStore> turn_store_;
   TurnKeeper keeper_;
   Process process_;
   std::vector<NodeId> followed_;  ///< its own servers and sites, or all sites and upper nodes
   std::optional<PoolMap> obeyed_;
   std::set<NodeId> retired_;  ///< of its own
   bool has_entered_folder_ = false;
-  std::int64_t heard_ = 0;  ///< datagrams, at the last look
+  bool has_read_warrants_ = false;  ///< since the map last changed
+  std::int64_t heard_ = 0;          ///< datagrams, at the last look
   bool draining_ = false;
   Trouble map_trouble_;
   Trouble turn_trouble_;

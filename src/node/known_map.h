@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -78,7 +79,25 @@ class KnownMap {
     return found == retired_.end() ? std::vector<FolderId>{} : found->second;
   }
 
-  /// Moves with `members`, and takes no lock.
+  bool is_retired(NodeId node, FolderId folder) const {
+    return std::ranges::count(retired_of(node), folder) > 0;
+  }
+
+  /// By site, as protocol::Warrant.
+  using Warrants = std::map<int, std::uint32_t>;
+  /// Those of the store. A server's follower gives nothing until it has read them.
+  void learn_warrants(std::optional<Warrants> warrants) {
+    const std::scoped_lock lock(lock_);
+    if (warrants == warrants_) return;
+    warrants_ = std::move(warrants);
+    ++changes_;
+  }
+  std::optional<Warrants> warrants() const {
+    const std::scoped_lock lock(lock_);
+    return warrants_;
+  }
+
+  /// Moves with `members` and `warrants`, and takes no lock.
   std::uint64_t changes() const { return changes_; }
   MapVersion version() const { return version_; }
   Members members() const {
@@ -93,6 +112,7 @@ class KnownMap {
   mutable std::mutex lock_;
   Members members_;
   std::map<NodeId, std::vector<FolderId>> retired_;
+  std::optional<Warrants> warrants_ = Warrants{};
   std::atomic<MapVersion> version_ = 0;
   std::atomic<const protocol::Edition*> edition_ = nullptr;
   std::atomic<std::uint64_t> changes_ = 0;

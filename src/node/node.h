@@ -40,6 +40,9 @@ class Host {
   virtual FolderId folder_id() const { return 0; }
   /// Tells the memory that outlives this node's crashes from any copy of it.
   virtual std::uint64_t memory_id() const { return 0; }
+  /// A word that outlives this node's crashes, and lies apart from that memory, so that putting the memory
+  /// back leaves it alone. It is 0 when it is new, and null where the host has none.
+  virtual std::atomic<std::uint64_t>* memory_age() { return nullptr; }
   /// Copies a datagram (envelope and messages, no tag), to be sealed and sent by the end of the turn, in the
   /// order given. It may be lost.
   virtual void send(Bytes datagram) = 0;

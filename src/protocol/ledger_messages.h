@@ -4,7 +4,7 @@
 
 #include "node/known_map.h"
 #include "node/turns.h"
-#include "protocol/messages.h"
+#include "protocol/warrant_messages.h"
 
 /// The messages by which an upper node keeps a site's ledger. The rules of messages.h hold for them too.
 namespace ranpool::protocol {
@@ -50,8 +50,11 @@ struct RunStart {
   static constexpr std::uint8_t kType = 120;
   Boot upper = 0;  ///< so that a replay begins no run. With any other, the upper node only says Hello
   node::FolderId folder = 0;
-  Generation least = 0;  ///< if it is fresh, the lowest that its MAC can give new users
-  constexpr auto fields() { return std::tie(upper, folder, least); }
+  Generation least = 0;         ///< if it is fresh, the lowest that its MAC can give new users
+  Warrant::Number warrant = 0;  ///< if it serves
+  bool is_leaving = false;
+  bool has_age = false;  ///< as node::Host::memory_age, so it would not serve from older memory
+  constexpr auto fields() { return std::tie(upper, folder, least, warrant, is_leaving, has_age); }
 };
 
 /// Upper node, to a run that is fresh, waiting or sealed: the application has synced that.
@@ -59,7 +62,8 @@ struct Recorded {
   static constexpr std::uint8_t kType = 122;
   Generation first = 0;  ///< of a fresh run's users, on all places
   bool is_sealed = false;
-  constexpr auto fields() { return std::tie(first, is_sealed); }
+  Warrant::Number warrant = 0;
+  constexpr auto fields() { return std::tie(first, is_sealed, warrant); }
 };
 
 /// Upper node: the servers that the ledger knows, a bit for each. An ACK counts only if both holders are
@@ -176,11 +180,12 @@ struct Gone {
 // Between an upper node and the site's shard of a server.
 
 /// Server, in place of its greetings: it has drained, and two others hold each of its blocks. The map says so
-/// too, but may say it only after the server has been restarted.
+/// too, but not of which boot.
 struct HandedOn {
   static constexpr std::uint8_t kType = 144;
-  Boot boot = 0;
-  constexpr auto fields() { return std::tie(boot); }
+  node::MapVersion called = 0;  ///< as in Members::Term, to tell this drain from a later one
+  Nanos since = 0;
+  constexpr auto fields() { return std::tie(called, since); }
 };
 
 /// Upper node: what do you hold, and what have you freed, of the site's places from `first` on? They are
@@ -190,7 +195,10 @@ struct Census {
   std::uint16_t site = 0;
   std::uint64_t round = 0;
   std::uint32_t first = 0;
-  constexpr auto fields() { return std::tie(site, round, first); }
+  Warrant::Number warrant = 0;  ///< taken first, so that the answer stays true of all lower ones
+  bool is_of_pairs = false;
+  node::MapVersion map = 0;  ///< a later one may have called a partner into service
+  constexpr auto fields() { return std::tie(site, round, first, warrant, is_of_pairs, map); }
 };
 
 /// Server: the Held entries of whole places, from `first` up to `next`. It stops at the first place after
@@ -198,13 +206,20 @@ struct Census {
 struct Holding {
   static constexpr std::uint8_t kType = 131;
   static constexpr std::size_t kEnough = 256;
+  static constexpr Nanos kJustHeard = millis(10);
   std::uint16_t site = 0;
   std::uint64_t round = 0;
   std::uint32_t first = 0;
   std::uint32_t next = 0;
   bool unread = false;  ///< it may have more in a spool that it could not read
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(site, round, first, next, unread, length); }
+  node::FolderId folder = 0;
+  bool is_paired =
+      false;  ///< if that was asked: a server that it has just heard holds each of its copies too
+  bool hears_site = false;
+  constexpr auto fields() {
+    return std::tie(site, round, first, next, unread, folder, is_paired, hears_site, length);
+  }
 };
 
 /// The lowest copy that the server holds of one generation from one run. Or one that this boot has freed: the

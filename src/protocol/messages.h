@@ -169,7 +169,7 @@ struct Presence {
 /// Server. A block is admitted by a C-plane message instead.
 struct Refusal {
   static constexpr std::uint8_t kType = 70;
-  enum class Cause : std::uint8_t { kCores, kLink, kSiteLink, kPort, kMemory, kAlone };
+  enum class Cause : std::uint8_t { kCores, kLink, kSiteLink, kPort, kMemory, kAlone, kWarrant };
   std::uint16_t index = 0;
   Cause cause = Cause::kCores;
   constexpr auto fields() { return std::tie(index, cause); }

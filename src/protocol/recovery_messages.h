@@ -50,6 +50,23 @@ struct Recall {
   constexpr auto fields() { return std::tie(block, failures); }
 };
 
+/// Site: both holders of this acknowledged block may be lost. Nobody wants it yet, so it is decoded again
+/// only if there is room for a new block.
+struct Secure {
+  static constexpr std::uint8_t kType = 148;
+  CopyId block;
+  std::uint8_t failures = 0;  ///< as in Recall
+  constexpr auto fields() { return std::tie(block, failures); }
+};
+
+/// Server, in answer to a Secure and after decoding a block again: it holds the block.
+struct Secured {
+  static constexpr std::uint8_t kType = 149;
+  CopyId block;
+  NodeId other_holder = {};  ///< if it has one yet
+  constexpr auto fields() { return std::tie(block, other_holder); }
+};
+
 /// Server: it does not hold the block, and needs the record.
 struct Pull {
   static constexpr std::uint8_t kType = 127;

@@ -14,13 +14,14 @@ struct RefusalCounters {
 };
 
 /// By Refusal::Cause.
-inline constexpr std::array<RefusalCounters, 6> kRefusalCounters = {{
+inline constexpr std::array<RefusalCounters, 7> kRefusalCounters = {{
     {node::Counter::refused_cores, node::Counter::refused_for_cores},
     {node::Counter::refused_link, node::Counter::refused_for_link},
     {node::Counter::refused_site_link, node::Counter::refused_for_site_link},
     {node::Counter::refused_port, node::Counter::refused_for_port},
     {node::Counter::refused_memory, node::Counter::refused_for_memory},
     {node::Counter::refused_alone, node::Counter::refused_for_alone},
+    {node::Counter::refused_warrant, node::Counter::refused_for_joining},
 }};
 
 constexpr bool is_valid(Refusal::Cause cause) {

@@ -22,6 +22,7 @@ Subject subject_of(const node::Datagram& datagram) {
     case Aired::kType:
       return Subject::kAired;
     case Recall::kType:
+    case Secure::kType:
     case RecordBytes::kType:
     case RecordPart::kType:
       return is_from_site ? Subject::kRecovery : Subject::kWork;

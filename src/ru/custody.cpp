@@ -63,9 +63,11 @@ bool Custody::has_samples_of(const BlockId& id) {
   return block != nullptr && kept_.first_slot(*block);
 }
 
-void Custody::on_ack(const BlockId& block, Slot slot) {
+void Custody::on_ack(const BlockId& block, Slot slot, Pair holders) {
   RANPOOL_INVARIANT(context_, "the site has a third copy of what it acknowledges", has_samples_of(block));
+  memory_.grow_older();
   roll_.on_ack(block, slot);
+  holders_.on_held({run_.id(), block.user, block.seq}, holders);
   marks_.on_mark_moved(block.user);
   servers_full_until_ = kLongAgo;
 }
@@ -175,7 +177,9 @@ bool Custody::on_decoded(const DecodedPart& part, Bytes bytes) {
 
 void Custody::report(Slot slot, Pair pair) {
   pair_ = pair;
+  if (run_.is_serving()) memory_.grow_older();
   if (!is_silent_) marks_.report(slot, pair);
+  holders_.tick(pair);
   recaller_.tick(pair.owner);
 }
 
@@ -217,8 +221,16 @@ bool Custody::on_recorded(const Recorded& recorded) {
   if (recorded.is_sealed && run_.is_sealed() && !run_.is_seal_recorded()) {
     for (const UserId user : users()) marks_.on_safe({user, mac_.mark(user)});
   }
-  run_.on_recorded(recorded.is_sealed);
+  run_.on_recorded(recorded);
   return true;
+}
+
+void Custody::on_withdrawn(Withdrawn::Cause cause) {
+  if (cause == Withdrawn::Cause::kRetired)
+    return context_.host.known_map().retire(context_.self, context_.host.folder_id());
+  // No ledger takes a new run of a removed site.
+  const bool may_end = cause != Withdrawn::Cause::kRemoved || (turnover().is_informed() && has_handed_over());
+  if (may_end && !run_.is_sealed()) begin_next_run();
 }
 
 bool Custody::follow(const node::Envelope& envelope, const Tenure& tenure) {
@@ -258,6 +270,8 @@ bool Custody::from_upper(const node::Datagram& datagram) {
 bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
   if (type == Recorded::kType)
     return for_each_entry<Recorded>(payload, [&](const Recorded& recorded) { return on_recorded(recorded); });
+  if (type == Withdrawn::kType)
+    return for_each_entry<Withdrawn>(payload, [&](const Withdrawn& said) { on_withdrawn(said.cause); });
   if (type == Roll::kType) {
     return for_each_entry<Roll>(
         payload, [&](const Roll& roll, Bytes members) { return roll_.on_roll(upper, roll, members); });
@@ -290,6 +304,11 @@ bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
 bool Custody::from_server(NodeId server, std::uint8_t type, Bytes payload) {
   if (type == Pull::kType)
     return for_each_entry<Pull>(payload, [&](const Pull& pull) { recaller_.on_pull(server, pull); });
+  if (type == Secured::kType) {
+    return for_each_entry<Secured>(payload, [&](const Secured& said) {
+      holders_.on_held(said.block, {server, said.other_holder});
+    });
+  }
   if (type == DecodedPart::kType) {
     return for_each_entry<DecodedPart>(
         payload, [&](const DecodedPart& part, Bytes bytes) { return on_decoded(part, bytes); });

@@ -2,8 +2,8 @@
 
 #include <boost/range/irange.hpp>
 
+#include "ru/holder_watch.h"
 #include "ru/mark_reporter.h"
-#include "ru/recaller.h"
 
 namespace ranpool::ru {
 
@@ -22,7 +22,7 @@ class Custody {
   /// Whether the samples may be sent.
   bool keep(const PlannedBlock& block, int width, Bytes samples);
   /// Of an attempt in that slot.
-  void on_ack(const protocol::BlockId& block, Slot slot);
+  void on_ack(const protocol::BlockId& block, Slot slot, protocol::Pair holders);
   /// A server has no memory for blocks above their marks. They would keep the others out of a short plan,
   /// so they wait for the next ACK.
   void on_memory_refusal();
@@ -40,6 +40,7 @@ class Custody {
 
   /// For a datagram that is another part's to read. If it is the upper node's, it shows that that node lives.
   void hear_upper(const node::Datagram& datagram);
+  void hear_server(const node::Envelope& envelope) { holders_.on_heard(envelope); }
   /// Whether the datagram was good.
   bool from_upper(const node::Datagram& datagram);
   /// The same for one message.
@@ -85,6 +86,7 @@ class Custody {
   bool follow(const node::Envelope& envelope, const protocol::Tenure& tenure);
   bool for_this_run(Boot upper, std::uint8_t type, Bytes payload);
   bool on_recorded(const protocol::Recorded& recorded);
+  void on_withdrawn(protocol::Withdrawn::Cause cause);
 
   protocol::Context& context_;
   Mac& mac_;
@@ -94,6 +96,7 @@ class Custody {
   SiteRoll roll_;
   MarkReporter marks_;
   Recaller recaller_;
+  HolderWatch holders_{context_, mac_, kept_, recaller_};
   protocol::Pair pair_;
   bool is_silent_ = false;
   Nanos servers_full_until_ = kLongAgo;

@@ -112,9 +112,14 @@ Bytes KeptMemory::roll() const {
   return Bytes(saved.members).first(saved.length);
 }
 
-void KeptMemory::settle_in(std::uint64_t home) {
-  if (header_.home != home) forget_roll();
+void KeptMemory::settle_in(std::uint64_t home, std::atomic<std::uint64_t>* age) {
+  age_ = age;
+  // A crash may fall between the two stores.
+  const bool is_behind = age != nullptr && *age != 0 && header_.age - static_cast<std::uint32_t>(*age) > 1;
+  if (header_.home != home || is_behind || (age != nullptr && *age == 0)) forget_roll();
+  if (is_behind) header_.has_users = 0;
   header_.home = home;
+  if (age != nullptr && *age != 0) *age = kHasAge | header_.age;
 }
 
 void KeptMemory::save_roll(Bytes members) {

@@ -51,7 +51,23 @@ class KeptMemory {
   void forget_roll() { header_.roll = 0; }
   /// Takes Host::memory_id. A copy loses its roll: if it served before the ledger knew of it, the original
   /// could come back and vouch for a time in which it had not been the site.
-  void settle_in(std::uint64_t home);
+  ///
+  /// `age` is Host::memory_age. Memory that is behind it was put back, and loses its users, whose later
+  /// numbers it does not know. It keeps their samples. If the host has lost the age, it loses only its roll.
+  void settle_in(std::uint64_t home, std::atomic<std::uint64_t>* age = nullptr);
+  /// Before anything that older memory would not know of.
+  void grow_older() {
+    const std::uint32_t age = header_.age.load(std::memory_order_relaxed) + 1;
+    header_.age.store(age, std::memory_order_relaxed);
+    if (age_ != nullptr) age_->store(kHasAge | age, std::memory_order_release);
+  }
+  /// Once it has no roll, so that the host need not keep the age.
+  void forget_age() {
+    if (age_ != nullptr) *age_ = 0;
+  }
+  /// As in protocol::Warrant. It counts only with a roll.
+  std::uint32_t warrant() const { return header_.warrant; }
+  void set_warrant(std::uint32_t number) { header_.warrant = number; }
 
   std::span<Link> links() const { return links_; }
   std::uint8_t* page(std::uint32_t index) const { return pages_ + index * kPageBytes; }
@@ -70,7 +86,10 @@ class KeptMemory {
     std::atomic<std::uint32_t> pages;  ///< 0 in their layout, in which rolls and origins follow the pages
     std::atomic<std::uint32_t> roll;   ///< which of the two, from 1
     std::atomic<std::uint64_t> home;
+    std::atomic<std::uint32_t> warrant;  ///< 0.7.0 left it zero, as it did the ledger's
+    std::atomic<std::uint32_t> age;
   };
+  static_assert(sizeof(Header) == 64);
   struct SavedRoll {
     std::uint64_t length;
     std::array<std::uint8_t, NodeId::kMaxIndex / 8 + 1> members;
@@ -86,7 +105,10 @@ class KeptMemory {
   static std::size_t book_bytes(const protocol::Settings& settings);
   void find_parts(const protocol::Settings& settings, MutableBytes memory);
 
+  static constexpr std::uint64_t kHasAge = std::uint64_t{1} << 32;
+
   Header& header_;
+  std::atomic<std::uint64_t>* age_ = nullptr;
   SavedRoll* rolls_ = nullptr;
   Origin* origins_ = nullptr;
   std::span<Link> links_;

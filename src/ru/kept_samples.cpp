@@ -216,6 +216,14 @@ KeptSamples::Block* KeptSamples::first_from(const protocol::BlockId& id) {
 }
 
 KeptSamples::Block* KeptSamples::find(const protocol::BlockId& id) {
+  if (id.user - first_user_ >= users_.size()) return nullptr;
+  OfUser& blocks = users_[id.user - first_user_];
+  // A backlog is recalled at one end, and acknowledged at the other.
+  if (!blocks.empty() && id.seq + protocol::Settings::kWindow >= blocks.back().id.seq) {
+    const auto found = std::find_if(blocks.rbegin(), blocks.rend(),
+                                    [&](const Block& block) { return block.id.seq <= id.seq; });
+    return found != blocks.rend() && found->id == id ? &*found : nullptr;
+  }
   Block* block = first_from(id);
   return block != nullptr && block->id == id ? block : nullptr;
 }

@@ -37,6 +37,8 @@ class KeptSamples {
     boost::container::static_vector<std::uint32_t, protocol::KeptAttempt::kMostPerBlock> attempts;
     bool has_all_attempts = true;  ///< as far as this life knows
     bool is_decoded = false;       ///< it has the block itself, and needs no samples
+    protocol::Pair holders;        ///< as far as this life knows
+    Slot held_at = 0;              ///< when it learnt of them, in HolderWatch's ticks
     // Of decoding it again.
     std::uint16_t failures = 0;
     std::uint16_t recalls = 0;  ///< since the first failure
@@ -101,6 +103,12 @@ class KeptSamples {
   void for_each_block(auto&& visit) const {
     for (const Block& block : by_age_) {
       if (const protocol::CheckedPusch last = last_of(block); !last.fault) visit(last.pusch, block.id.seq);
+    }
+  }
+  /// Calls `visit(block)`, oldest first, until that returns false.
+  void visit_by_age(auto&& visit) {
+    for (Block& block : by_age_) {
+      if (!visit(block)) return;
     }
   }
   /// Of its oldest attempt, if it has any.

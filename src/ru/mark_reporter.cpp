@@ -272,7 +272,10 @@ void MarkReporter::report(Slot slot, protocol::Pair pair) {
   strays_due_ |= reports_ % kSweepSlots == 0 && kept_.has_strays();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   news_ = false;
-  if (!is_named_) outbox_.add(protocol::RunStart{upper_, context_.host.folder_id(), run_.least_generation()});
+  if (!is_named_)
+    outbox_.add(protocol::RunStart{upper_, context_.host.folder_id(), run_.least_generation(), run_.warrant(),
+                                   context_.host.duty(context_.self).is_leaving(),
+                                   context_.host.memory_age() != nullptr});
   notice_ = {slot, pair, run_.phase(), roll_.echo()};
   // The duty follows the map, so it is read second.
   const node::MapVersion version = context_.host.known_map().version();

@@ -93,6 +93,7 @@ class RadioUnit final : public node::Node {
   }
 
   bool from_server(const node::Datagram& datagram) {
+    custody_.hear_server(datagram.envelope);
     std::optional<Slot> slot;
     DownlinkGate::Gathering* gathering = nullptr;
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {

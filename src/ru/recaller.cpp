@@ -48,6 +48,13 @@ NodeId Recaller::next_server(KeptSamples::Block& block, protocol::Pair pair) con
   return pair.owner;
 }
 
+template <typename Message>
+void Recaller::recall(KeptSamples::Block& block, protocol::Pair pair) {
+  if (context_.now < block.rests_until) return;
+  to(next_server(block, pair)).add(Message{block.copy(), try_of(block)});
+  recalled_ = context_.now;
+}
+
 bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   const auto& [user, first] = want.block;
   if (context_.settings.site_of_user(user) != context_.self.index()) return false;
@@ -76,10 +83,8 @@ void Recaller::on_lacking(const protocol::CopyId& stray, protocol::Pair pair) {
   if (block != nullptr && block->is_stray()) recall(*block, pair);
 }
 
-void Recaller::recall(KeptSamples::Block& block, protocol::Pair pair) {
-  if (context_.now < block.rests_until) return;
-  to(next_server(block, pair)).add(protocol::Recall{block.copy(), try_of(block)});
-  recalled_ = context_.now;
+void Recaller::secure(KeptSamples::Block& block, protocol::Pair pair) {
+  recall<protocol::Secure>(block, pair);
 }
 
 bool Recaller::is_recalling() const { return context_.now < recalled_ + kRecallLasts; }

@@ -18,11 +18,15 @@ class Recaller {
   /// Whether the message was good.
   bool on_want(const protocol::Want& want, protocol::Pair pair);
   void on_lacking(const protocol::CopyId& stray, protocol::Pair pair);
+  /// Has a server hold the block, though nobody wants it yet.
+  void secure(KeptSamples::Block& block, protocol::Pair pair);
   void on_pull(NodeId server, const protocol::Pull& pull);
   void on_undecodable(const protocol::Undecodable& said);
   void on_grant(const protocol::RecordBytes& grant);
   /// Whether it has lately asked a server for a block.
   bool is_recalling() const;
+  /// Whether records wait to be sent.
+  bool is_busy() const { return !transfers_.empty(); }
   /// Once a slot.
   void tick(NodeId owner);
   /// Sends what is due, and returns when more is.
@@ -41,6 +45,7 @@ class Recaller {
   };
 
   NodeId next_server(KeptSamples::Block& block, protocol::Pair pair) const;
+  template <typename Message = protocol::Recall>
   void recall(KeptSamples::Block& block, protocol::Pair pair);
   /// Returns whether it is over.
   bool advance(Transfer& transfer, std::int64_t& room);

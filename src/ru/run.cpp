@@ -11,11 +11,12 @@ Run::Run(protocol::Context& context, const Mac& mac, KeptMemory& memory, const K
       kept_(kept),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
-  memory_.settle_in(context.host.memory_id());
+  memory_.settle_in(context.host.memory_id(), context.host.memory_age());
   begin();
 }
 
 void Run::renew() {
+  memory_.forget_roll();
   ++renewals_;
   begin();
 }
@@ -40,6 +41,12 @@ void Run::set_phase(Phase phase) {
   context_.counters.set(node::Counter::joining, phase == Phase::kServing ? 0 : 1);
 }
 
+std::optional<protocol::Warrant> Run::warrant_to_show() const {
+  if (warrant() == 0 && !duty_.is_leaving()) return std::nullopt;
+  return protocol::Warrant{static_cast<std::uint16_t>(context_.self.index()), warrant(),
+                           context_.host.known_map().version()};
+}
+
 Generation Run::least_generation() const {
   if (phase_ != Phase::kFresh) return 0;
   Generation least = mac_.departures().empty() ? 0 : 1;
@@ -60,9 +67,10 @@ void Run::attach(const protocol::BlockId& first) {
   users_[place] = {id_, 0};
 }
 
-void Run::on_recorded(bool is_sealed) {
+void Run::on_recorded(const protocol::Recorded& recorded) {
+  if (phase_ != Phase::kServing) memory_.set_warrant(recorded.warrant);
   is_recorded_ = true;
-  is_seal_recorded_ |= is_sealed && is_sealed_;
+  is_seal_recorded_ |= recorded.is_sealed && is_sealed_;
   memory_.set_has_users();
 }
 
@@ -71,6 +79,7 @@ void Run::serve() { set_phase(Phase::kServing); }
 // Without a roll, the next run waits for the ledger.
 void Run::seal() {
   memory_.forget_roll();
+  memory_.forget_age();
   is_sealed_ = true;
 }
 

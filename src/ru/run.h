@@ -24,6 +24,8 @@ class Run {
   bool is_seal_recorded() const { return is_seal_recorded_; }
   bool is_serving() const { return phase_ == Phase::kServing && !is_sealed_; }
 
+  protocol::Warrant::Number warrant() const { return memory_.warrant(); }
+  std::optional<protocol::Warrant> warrant_to_show() const;
   /// As in RunStart.
   Generation least_generation() const;
   /// The user's mark, as the ledger needs it.
@@ -38,12 +40,12 @@ class Run {
   /// Just before the MAC takes a new user, whose blocks start with this one.
   void attach(const protocol::BlockId& first);
   /// A fresh run has attached all of its users by now.
-  void on_recorded(bool is_sealed);
+  void on_recorded(const protocol::Recorded& recorded);
   void serve();
   void seal();
   /// The ledger that had the seal may not be the present one, or may have opened the run again.
   void doubt_seal() { is_seal_recorded_ = false; }
-  /// The next run, after a seal.
+  /// The next run, which waits for the ledger.
   void renew();
 
  private:
@@ -57,6 +59,7 @@ class Run {
   void set_phase(Phase phase);
 
   protocol::Context& context_;
+  const node::Duty& duty_ = context_.host.duty(context_.self);
   const Mac& mac_;
   KeptMemory& memory_;
   const KeptSamples& kept_;

@@ -82,6 +82,8 @@ void Uplink::plan(Slot slot) {
   header.total = static_cast<std::uint16_t>(open.attempts.size());
   outbox_.readdress(header.pair.owner, header.pair.standby);
   outbox_.add(header);
+  if (const auto warrant = header.total > 0 ? custody_.run().warrant_to_show() : std::nullopt)
+    outbox_.add(*warrant);
   if (header.total > 0 && mac_.wants_measurements()) outbox_.add(protocol::Measure{});
   protocol::Origin covering{header.run};
   for (std::uint16_t index = 0; index < header.total; ++index) {
@@ -218,7 +220,7 @@ void Uplink::take_ack(OpenSlot& open, Attempt& attempt, const Ack& ack) {
   // After a NACK it is the other server that has passed it.
   if (attempt.outcome.end != End::kFailed) chooser_.on_decoding(attempt.outcome.server, true);
   end(attempt, End::kAcked, ack.arrived);
-  custody_.on_ack(id, open.slot);
+  custody_.on_ack(id, open.slot, ack.holders);
 }
 
 bool Uplink::on_measurement(const protocol::Measurement& measured) {

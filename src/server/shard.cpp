@@ -35,7 +35,7 @@ class Shard final : public node::Node {
         downlink_(parts_),
         drain_(context_, peers_, sites_, store_),
         recovery_(context_, sites_, jobs_, store_, relayer_),
-        census_(context_, store_, relayer_),
+        census_(context_, store_, relayer_, sites_),
         clock_(context_),
         ticks_(0, 1) {}
 
@@ -90,6 +90,7 @@ class Shard final : public node::Node {
       soft_.tick();
       drain_.tick();
       peers_.follow_map();
+      sites_.warrants().follow_map();
       recovery_.tick();
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
@@ -154,6 +155,9 @@ class Shard final : public node::Node {
         case Receipt::kType:
           return for_each_entry<Receipt>(
               payload, [&](const Receipt& receipt) { store_.on_receipt(from, receipt.block); });
+        case GuardedReceipt::kType:
+          return for_each_entry<GuardedReceipt>(
+              payload, [&](const auto& receipt) { store_.on_receipt(from, receipt.block, receipt.least); });
         case Done::kType:
           return for_each_entry<Done>(payload, [&](const Done& done) {
             if (done.step != Done::Step::kDownlink) return uplink_.on_done(from, done);
@@ -226,6 +230,10 @@ class Shard final : public node::Node {
         case Lacking::kType:
           return for_each_entry<Lacking>(payload, [&](const Lacking& lacking) {
             if (HeldBlock* block = store_.find(lacking.block)) relayer_.on_lacking(*block);
+          });
+        case Warrant::kType:
+          return for_each_entry<Warrant>(payload, [&](const Warrant& warrant) {
+            return census_.on_warrant(datagram.envelope.from, warrant);
           });
         case Census::kType:
           return for_each_entry<Census>(payload, [&](const Census& census) {

@@ -6,6 +6,7 @@
 
 #include "server/liveness/peers.h"
 #include "server/storage/relayer.h"
+#include "server/warrants.h"
 
 namespace ranpool::server {
 
@@ -36,6 +37,7 @@ class Sites {
   void grow() {
     by_index_.resize(context_.settings.sites);
     listed_.reserve(context_.settings.sites);
+    warrants_.grow();
   }
 
   /// Null for a site of another shard. Any server may be asked to serve a site, so `all` can grow.
@@ -46,6 +48,7 @@ class Sites {
   /// Adds none, so null too for a site that has asked nothing of this server.
   const Site* known(int index) const { return by_index_[index]; }
   std::deque<Site>& all() { return sites_; }
+  Warrants& warrants() { return warrants_; }
   const protocol::Placement& placement() const { return peers_.placement(); }
 
   /// Whether the pair is this server and one in another failure domain.
@@ -73,6 +76,7 @@ class Sites {
   protocol::Context& context_;
   const Peers& peers_;
   Relayer& relayer_;
+  Warrants warrants_{context_};
   std::vector<Site*> by_index_;
   std::deque<Site> sites_;
   std::vector<Site*> listed_;

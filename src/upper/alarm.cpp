@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/range/irange.hpp>
+
 #include "base/random.h"
-#include "protocol/spread.h"
 
 namespace ranpool::upper {
 namespace {
@@ -11,7 +12,15 @@ namespace {
 using node::Counter;
 using protocol::PlantedBug;
 
-constexpr Slot kPageAfter = slot_at(millis(1000));
+constexpr Nanos kPageAfter = millis(1000);
+// The unit of Head::doubted, and the most that one stall of this node counts for.
+constexpr Nanos kTenth = millis(100);
+constexpr Slot kSilentSite = slot_at(millis(20));
+// Any server that a Holding says it has just heard is then in the boot that this node knows.
+constexpr Slot kAfterARestart = slot_at(2 * protocol::Holding::kJustHeard);
+constexpr Slot kForAnEcho = slot_at(millis(60));
+// One that serves greets this node twice in that time.
+constexpr Slot kUnheardServer = slot_at(millis(100));
 constexpr Slot kSilentServer = slot_at(millis(250));
 constexpr Slot kToNameUsers = slot_at(millis(20));
 constexpr Slot kSlotsPerLook = 16;
@@ -36,16 +45,22 @@ std::uint64_t name_of_missing(const Ledger& ledger) {
 }  // namespace
 
 Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
-             Census& census)
-    : context_(context), ledger_(ledger), handing_(handing), places_(places), boots_(boots), census_(census) {
+             Census& census, const Warrantor& warrantor)
+    : context_(context),
+      ledger_(ledger),
+      handing_(handing),
+      places_(places),
+      boots_(boots),
+      census_(census),
+      warrantor_(warrantor) {
   on_runs();
+  (are_earlier_settled_ ? silent_for_ : unsettled_for_) = ledger.head().doubted * kTenth;
 }
 
 void Alarm::on_runs() {
   const RunId present = ledger_.head().present;
   ++changes_;
   users_named_ = boots_.now() + kToNameUsers;
-  if (are_earlier_settled_) unsettled_ = boots_.now();
   are_earlier_settled_ = std::ranges::all_of(
       ledger_.runs(), [&](const Run& run) { return run.is_settled || (run.id == present && present != 0); });
   if (are_earlier_settled_) return;
@@ -53,7 +68,32 @@ void Alarm::on_runs() {
   census_.hurry(replaced_);
 }
 
+// Servers that have never heard of the warrant's end may have served it since.
+void Alarm::on_copy(const Copy& copy) {
+  const Run* run = ledger_.run(copy.id.run);
+  if (run == nullptr || !run->is_settled || run->is_sealed || slot_start(copy.slot) <= settled_at_ ||
+      slot_start(copy.slot) > context_.now || ledger_.listing(copy.id) != Ledger::Listing::kAbsent)
+    return;
+  ledger_.set_run({run->id, run->order});
+  on_runs();
+}
+
+bool Alarm::are_unsettled_its_forebears() const {
+  const auto is_rival = [&](const Run& run) {
+    return !run.is_settled && (run.id == 0 || run.warrant != warrantor_.number());
+  };
+  return !is_behind() &&
+         (are_earlier_settled_ || (warrantor_.is_held() && std::ranges::none_of(ledger_.runs(), is_rival)));
+}
+
+bool Alarm::ask_whether_gone(Slot silence) {
+  const bool is_gone = gone_at_ > boots_.now() - silence;
+  wants_freed_ |= !is_gone;
+  return is_gone;
+}
+
 void Alarm::settle_earlier() {
+  settled_at_ = context_.now;
   for (Run run : ledger_.runs()) {
     run.is_settled |= run.id != ledger_.head().present || run.id == 0;
     ledger_.set_run(run);
@@ -62,8 +102,13 @@ void Alarm::settle_earlier() {
 }
 
 bool Alarm::has_gone_silent(Slot silence) const {
+  return silent_for_ >= kPageAfter && has_silent_run(silence);
+}
+
+bool Alarm::has_silent_run(Slot silence) const {
+  if (silence < kSilentSite) return false;
   const Run* present = ledger_.head().present == 0 ? nullptr : ledger_.run(ledger_.head().present);
-  return present != nullptr && !present->is_settled && silence >= kPageAfter;
+  return present != nullptr && !present->is_settled;
 }
 
 std::uint64_t Alarm::name_of_doubt(Slot silence) const {
@@ -85,6 +130,7 @@ void Alarm::accept_doubt(std::uint64_t name, Slot silence) {
     present.is_settled = true;
     ledger_.set_run(present);
   }
+  places_.unsettle_doubts();
   settle_earlier();
   page(silence);
 }
@@ -138,6 +184,7 @@ void Alarm::judge_missing(const Census::Answers& answers) {
 
 bool Alarm::judge(const Census::Answers& answers) {
   wants_freed_ = false;
+  gone_at_ = answers.hears_site ? -1 : answers.asked;
   if (ledger_.is_blank()) {
     for (const auto& [name, lowest] : answers.lowest) places_.on_held(name.first, name.second);
     // A site that has been removed will never name those whose blocks are all freed.
@@ -146,58 +193,103 @@ bool Alarm::judge(const Census::Answers& answers) {
     }
   }
   for (const protocol::CopyId& copy : answers.freed) judge_freed(copy);
-  protocol::Spread harmed(context_.settings);
-  protocol::Spread no_witnesses(context_.settings);
+  const Witnesses witnesses = census_.witnesses(answers);
+  protocol::Spread no_witnesses = witnesses.others;
   for (int server = 0; server < context_.settings.servers; ++server) {
-    const BootTag boot = ledger_.roll()[server];
-    const bool is_harmed = boots_.may_hold(server, boot) && answers.boots[server] != boot;
-    if (is_harmed) harmed.add(NodeId::server(server));
-    if (is_harmed || answers.holds_earlier_runs[server]) no_witnesses.add(NodeId::server(server));
+    if (answers.holds_earlier_runs[server]) no_witnesses.add(NodeId::server(server));
   }
   if (pages_.count(node::kMissingPage) > 0) judge_missing(answers);
   const bool has_moved =
-      places_.judge(answers, !is_behind() && (are_earlier_settled_ || !harmed.has_two_domains()));
+      places_.judge(answers, !is_behind() && (are_earlier_settled_ || witnesses.are_enough()));
   // One copy is enough to keep its user waiting.
   if (!are_earlier_settled_ && answers.asked >= replaced_ && !no_witnesses.has_two_domains() &&
       !places_.has_orphans())
     settle_earlier();
+  if (wants_pairs_) judge_pairs(answers, witnesses);
   return has_moved;
 }
 
-Alarm::Unwitnessed Alarm::unwitnessed() const {
-  Unwitnessed servers;
-  protocol::Spread spread(context_.settings);
-  for (int index = 0; index < context_.settings.servers; ++index) {
-    const BootTag boot = ledger_.roll()[index];
-    const bool has_restarted = boots_.of(index) != 0 && boots_.of(index) != boot;
-    if (!boots_.may_hold(index, boot) || (!has_restarted && boots_.silence_of(index) <= kSilentServer))
-      continue;
-    (has_restarted ? servers.restarted : servers.silent).push_back(NodeId::server(index));
-    spread.add(NodeId::server(index));
+// A site that is away echoes no roll, nor does one with a block that cannot be delivered yet. One whose
+// earlier runs are unsettled echoes in vain.
+bool Alarm::may_move_roll(Slot silence) const {
+  const bool may_echo = are_earlier_settled_ && silence < kSilentSite;
+  if (boots_.since_a_restart() < (may_echo ? kForAnEcho : kAfterARestart) ||
+      (are_earlier_settled_ && !has_silent_run(kSilentSite)))
+    return false;
+  const auto has_restarted = [&](int server) {
+    return boots_.of(server) != ledger_.roll()[server] && boots_.may_hold(server, ledger_.roll()[server]);
+  };
+  if (const auto all = boost::irange(boots_.servers()); std::none_of(all.begin(), all.end(), has_restarted))
+    return false;
+  const Witnesses now = witnesses();
+  return now.are_enough() && !now.restarted.empty();
+}
+
+// Each block has a witness among its holders. Once all of theirs have a second holder again, the restart has
+// done no harm.
+void Alarm::judge_pairs(const Census::Answers& answers, const Witnesses& witnesses) {
+  if (!witnesses.are_enough() || !witnesses.silent.empty() ||
+      boots_.since_a_restart() < boots_.now() - answers.asked + kAfterARestart)
+    return;
+  std::vector<BootTag> roll = ledger_.roll();
+  for (int server = 0; server < std::ssize(answers.boots); ++server) {
+    if (boots_.is_idle(server) && !boots_.may_hold(server, roll[server])) continue;
+    if (answers.boots[server] == 0 || answers.has_single_copies[server]) return;
+    roll[server] = answers.boots[server];
   }
-  servers.has_two_domains = spread.has_two_domains();
-  return servers;
+  ledger_.set_roll(roll);
+  wants_pairs_ = false;
+}
+
+Witnesses Alarm::witnesses() const {
+  std::vector<BootTag> heard(context_.settings.servers);
+  for (int server = 0; server < std::ssize(heard); ++server) {
+    const BootTag boot = boots_.of(server);
+    const BootTag rolled = ledger_.roll()[server];
+    const bool is_silent = boots_.silence_of(server) > (boot == 0 ? kUnheardServer : kSilentServer);
+    heard[server] = boot != 0 && boot != rolled ? boot : is_silent ? 0 : rolled;
+  }
+  return {context_.settings, ledger_.roll(), boots_, heard};
+}
+
+void Alarm::count_time(Slot silence) {
+  const Nanos now = context_.steady(context_.now);
+  const bool is_first = counted_ == kNever;
+  const Nanos passed = is_first ? 0 : std::clamp<Nanos>(now - counted_, 0, kTenth);
+  counted_ = now;
+  if (is_first) settled_at_ = context_.now;
+  const bool is_heard = silence <= std::exchange(last_silence_, silence) && !is_first;
+  silences_ += is_heard ? 1 : 0;
+  silent_for_ = is_heard ? 0 : silent_for_ + passed;
+  unsettled_for_ = are_earlier_settled_ ? 0 : unsettled_for_ + passed;
 }
 
 void Alarm::page(Slot silence) {
   const std::string site = NodeId::site(ledger_.site()).name();
   const bool is_silent = has_gone_silent(silence);
   // A page for a silent run stands on when the run is replaced.
-  const bool is_replaced = !are_earlier_settled_ &&
-                           (pages_.count(node::kInDoubtPage) > 0 || boots_.now() - unsettled_ >= kPageAfter);
-  const Unwitnessed servers = is_silent || is_replaced ? unwitnessed() : Unwitnessed{};
-  if (pages_.set(node::kInDoubtPage, servers.has_two_domains ? 1 : 0,
-                 servers.has_two_domains ? name_of_doubt(silence) : 0)) {
+  const bool is_replaced =
+      !are_earlier_settled_ && (pages_.count(node::kInDoubtPage) > 0 || unsettled_for_ >= kPageAfter);
+  const std::optional<Witnesses> servers =
+      has_silent_run(silence) || !are_earlier_settled_ ? std::optional(witnesses()) : std::nullopt;
+  const bool is_in_question = servers && !servers->are_enough();
+  // Or a node that keeps restarting, or passing the site on, would never page. It is rounded up, so that the
+  // shortest life counts.
+  Head head = ledger_.head();
+  const Nanos doubted = servers ? std::min(std::max(silent_for_, unsettled_for_), kPageAfter) : 0;
+  head.doubted = static_cast<std::uint8_t>((doubted + kTenth - 1) / kTenth);
+  if (is_in_question || head.doubted < ledger_.head().doubted) ledger_.set_head(head);
+  const bool pages = is_in_question && (is_silent || is_replaced);
+  if (pages_.set(node::kInDoubtPage, pages ? 1 : 0, pages ? name_of_doubt(silence) : 0)) {
     context_.host.log(
-        servers.has_two_domains,
-        servers.has_two_domains
-            ? fmt::format(
-                  "{}: a loss cannot be ruled out. It {} without a clean stop, and servers of two failure "
-                  "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. Start what is "
-                  "awaited. If that does not clear this, run `ranpool pool accept`",
-                  site, is_replaced ? "has restarted or been removed" : "has gone silent",
-                  names_of(servers.silent), names_of(servers.restarted))
-            : fmt::format("{}: a loss is no longer in question", site));
+        pages,
+        pages ? fmt::format(
+                    "{}: a loss cannot be ruled out. It {} without a clean stop, and servers of two failure "
+                    "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. Start what is "
+                    "awaited. If that does not clear this, run `ranpool pool accept`",
+                    site, is_replaced ? "has restarted or been removed" : "has gone silent",
+                    names_of(servers->silent), names_of(servers->restarted))
+              : fmt::format("{}: a loss is no longer in question", site));
   }
   if (const std::vector<NodeId> silent = census_.silent(); !silent.empty()) {
     const std::int64_t users = places_.count_overdue();
@@ -211,21 +303,37 @@ void Alarm::page(Slot silence) {
   }
 }
 
+void Alarm::on_stop(Slot silence) {
+  protocol::Spread restarted(context_.settings);
+  for (const NodeId server : witnesses().restarted) restarted.add(server);
+  if (are_earlier_settled_ || !restarted.has_two_domains()) return;
+  unsettled_for_ = kPageAfter;
+  page(silence);
+}
+
 void Alarm::tick(Slot silence, std::int64_t& questions) {
   if (context_.planted(PlantedBug::kTrustSuccessor) && !are_earlier_settled_) settle_earlier();
-  silences_ += silence < std::exchange(last_silence_, silence) ? 1 : 0;
-  wants_freed_ |= silence == kPageAfter || (is_behind() && boots_.now() == users_named_);
+  count_time(silence);
+  wants_freed_ |= silence == slot_at(kPageAfter) || (is_behind() && boots_.now() == users_named_);
   if (places_.has_doubts() &&
       ((are_earlier_settled_ && !is_behind()) || context_.planted(PlantedBug::kAskNobody)))
     places_.end_settled();
   if (handing_.take_news_of_gaps()) judge_missing({});
-  if (wants_freed_ || places_.has_doubts() || !are_earlier_settled_ || pages_.count(node::kMissingPage) > 0) {
-    census_.tick(questions, [this](const Census::Answers& answers) { return judge(answers); });
+  if (!warrantor_.is_stored()) {
+    // A server that restarts would forget its word. The read of the store also shows which ones are replaced.
+    census_.rest();
+  } else if (wants_freed_ || wants_pairs_ || places_.has_doubts() || !are_earlier_settled_ ||
+             pages_.count(node::kMissingPage) > 0) {
+    census_.tick({places_.has_doubts(), wants_pairs_}, questions,
+                 [this](const Census::Answers& answers) { return judge(answers); });
   } else {
     census_.rest();
   }
   pages_.set(node::kBehindPage, is_behind() ? 1 : 0, kNameOfBehind);
-  if ((boots_.now() + ledger_.site()) % kSlotsPerLook == 0) page(silence);
+  if ((boots_.now() + ledger_.site()) % kSlotsPerLook != 0) return;
+  page(silence);
+  if (!std::exchange(wants_pairs_, may_move_roll(silence)) && wants_pairs_)
+    census_.hurry(std::max(boots_.now(), replaced_));
 }
 
 }  // namespace ranpool::upper

@@ -2,6 +2,7 @@
 
 #include "upper/pages.h"
 #include "upper/places.h"
+#include "upper/warrantor.h"
 
 namespace ranpool::upper {
 
@@ -13,7 +14,7 @@ class Alarm {
  public:
   /// The arguments outlive it.
   Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
-        Census& census);
+        Census& census, const Warrantor& warrantor);
 
   /// All but the present one.
   bool are_earlier_settled() const { return are_earlier_settled_; }
@@ -21,34 +22,43 @@ class Alarm {
   bool awaits_first_answers() const { return ledger_.is_blank() && wants_freed_; }
   /// After a change of the ledger's runs, or of which one is present.
   void on_runs();
+  /// Whether all unsettled runs had the present run's warrant, which passes only from a run to the next in
+  /// one memory.
+  bool are_unsettled_its_forebears() const;
+  void settle_earlier();
+  /// Whether no server has heard the site either, in this silence. If that is not known, it asks them.
+  bool ask_whether_gone(Slot silence);
+  /// Before the places get a copy of a run that has no warrant.
+  void on_copy(const Copy& copy);
   /// `ranpool pool accept`. A page ends only if it is still about what it was when it got that name.
   /// `silence` is as for `tick`, and `is_away` says that the present run cannot tell what the ledger lacks.
   void accept(const node::PageNames& accepted, Slot silence, bool is_away);
   Pages& pages() { return pages_; }
   /// Once a slot. `silence` is the present run's, in slots, and `questions` is as for Census::tick.
   void tick(Slot silence, std::int64_t& questions);
+  /// Pages at once for a loss that no wait could rule out, so that the node's exit status shows it.
+  void on_stop(Slot silence);
   /// The site goes to another node, which pages for it from now on.
   void leave_gauges() { pages_.end_all(); }
 
  private:
-  struct Unwitnessed {
-    std::vector<NodeId> restarted;
-    std::vector<NodeId> silent;
-    bool has_two_domains = false;
-  };
-
   /// There may then have been runs that the ledger knows nothing of.
   bool is_behind() const { return ledger_.head().behind != Head::Behind::kNo; }
   /// Whether the present run is unsettled, and has been silent for long enough to page.
   bool has_gone_silent(Slot silence) const;
+  /// The same, for however long.
+  bool has_silent_run(Slot silence) const;
   std::uint64_t name_of_doubt(Slot silence) const;
   void accept_doubt(std::uint64_t name, Slot silence);
   void accept_behind(bool is_away);
-  void settle_earlier();
   bool judge(const Census::Answers& answers);
   void judge_freed(const protocol::CopyId& copy);
   void judge_missing(const Census::Answers& answers);
-  Unwitnessed unwitnessed() const;
+  void judge_pairs(const Census::Answers& answers, const Witnesses& witnesses);
+  bool may_move_roll(Slot silence) const;
+  /// By what has been heard lately, with no census.
+  Witnesses witnesses() const;
+  void count_time(Slot silence);
   void page(Slot silence);
 
   protocol::Context& context_;
@@ -57,9 +67,16 @@ class Alarm {
   Places& places_;
   const Boots& boots_;
   Census& census_;
+  const Warrantor& warrantor_;
   bool are_earlier_settled_ = true;
-  Slot replaced_ = 0;   ///< as Boots::now: when the last attempts of the latest earlier run had ended
-  Slot unsettled_ = 0;  ///< and since when there have been unsettled ones
+  Slot replaced_ = 0;  ///< as Boots::now: when the last attempts of the latest earlier run had ended
+  /// By the steady clock, since a loaded node skips ticks. These go on from what the last life has saved.
+  Nanos unsettled_for_ = 0;
+  Nanos silent_for_ = 0;
+  Nanos counted_ = kNever;
+  Nanos settled_at_ = kNever;  ///< when a run last was, or this life's first tick
+  Slot gone_at_ = -1;          ///< as Boots::now: the last round in which no server heard the site
+  bool wants_pairs_ = false;
   /// Only the servers can show that an application has gone back while its site is away.
   bool wants_freed_ = true;
   /// And, once a new run has named its users, which later ones a ledger that is behind has lost.

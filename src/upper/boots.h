@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "protocol/context.h"
+#include "protocol/ledger_messages.h"
 #include "upper/lines.h"
 
 namespace ranpool::upper {
@@ -12,6 +13,12 @@ namespace ranpool::upper {
 /// that waits, so a stall of this node or a step of its clock makes nobody silent.
 class Boots {
  public:
+  struct Drain {
+    BootTag boot = 0;
+    BootTag as_drained = 0;
+    Nanos since = 0;
+  };
+
   /// It outlives this.
   explicit Boots(protocol::Context& context)
       : known_(context.host.known_map()), servers_(context.settings.servers) {}
@@ -29,14 +36,27 @@ class Boots {
 
   void on_heard(const node::Envelope& from) {
     Server& its = servers_[from.from.index()];
-    const bool is_in_touch = now_ - std::exchange(its.heard, now_) <= kInTouch;
-    const BootTag last = std::exchange(its.boot, tag_of(from));
-    if (last == its.boot) return;
+    its.heard = now_;
+    if (std::exchange(its.boot, tag_of(from)) == tag_of(from)) return;
     ++changes_;
-    its.forebear = std::exchange(its.has_handed_on, false) && is_in_touch ? last : 0;
+    restarted_ = now_;
+    its.folder = 0;
+    its.first_sent = from.sent;
   }
-  /// By the present boot's own word. One that greets is serving again.
-  void set_handed_on(NodeId server, bool has) { servers_[server.index()].has_handed_on = has; }
+  /// One that has handed on greets no more, until it is called back.
+  void on_greeting(NodeId server) {
+    changes_ += std::exchange(servers_[server.index()].is_serving, true) ? 0 : 1;
+  }
+  /// The present boot's word.
+  void on_handed_on(NodeId server, const protocol::HandedOn& said) {
+    Server& its = servers_[server.index()];
+    its.is_serving = false;
+    const Drain drain{its.boot, kDrained | said.called, said.since};
+    if (drain.boot == its.drain.boot && drain.as_drained == its.drain.as_drained) return;
+    its.drain = drain;
+    ++changes_;
+  }
+  void set_folder(NodeId server, node::FolderId folder) { servers_[server.index()].folder = folder; }
   /// Once a slot.
   void tick() {
     ++now_;
@@ -48,10 +68,7 @@ class Boots {
       Server& its = servers_[index];
       const bool was_called = std::exchange(its.as_drained, kDrained | term.called) != its.as_drained;
       const bool was_idle = std::exchange(its.is_idle, term.is_idle());
-      if (was_idle == its.is_idle && !was_called) continue;
-      ++changes_;
-      its.drained = term.is_drained && silence_of(index) <= kInTouch ? its.boot : 0;
-      if (was_idle && !its.is_idle) its.called = now_;
+      changes_ += was_idle != its.is_idle || was_called ? 1 : 0;
     }
   }
 
@@ -62,22 +79,23 @@ class Boots {
   const node::Members& members() const { return members_; }
   /// 0 until this life has heard the server.
   BootTag of(int server) const { return servers_[server].boot; }
+  /// Another host has run in its place, and may have held blocks under its name.
+  bool is_retired(int server) const {
+    return known_.is_retired(NodeId::server(server), servers_[server].folder);
+  }
+  /// In slots, since any server was first heard in its boot.
+  Slot since_a_restart() const { return now_ - restarted_; }
   /// Drained or out, so that it may be stopped at any time.
   bool is_idle(int server) const { return servers_[server].is_idle; }
   /// In slots. A server that serves greets each upper node every 50 ms.
   Slot silence_of(int server) const { return now_ - servers_[server].heard; }
-  /// The boot that the map's word on its drain is about, or 0 if this node cannot tell.
-  BootTag drained_in(int server) const { return servers_[server].drained; }
-  /// The boot before the present one, if it had handed on all that it held, and otherwise 0.
-  BootTag forebear_of(int server) const { return servers_[server].forebear; }
+  bool is_serving(int server) const { return servers_[server].is_serving; }
+  /// The last that the server has told of.
+  const Drain& drain_of(int server) const { return servers_[server].drain; }
+  /// On its own clock: since when its boot is known to run.
+  Nanos first_sent(int server) const { return servers_[server].first_sent; }
   /// What a roll has of a server that has drained since it was last called into service.
   BootTag as_drained(int server) const { return servers_[server].as_drained; }
-  /// Of a server that has been called back: its boot, kUnknownBoot, or 0 while it may yet be heard in time.
-  BootTag returned_in(int server) const {
-    const Server& its = servers_[server];
-    if (now_ - its.called > kInTouch) return kUnknownBoot;
-    return its.heard >= its.called ? its.boot : 0;
-  }
   /// Whether a block may rest on the server that a roll has with this boot.
   bool may_hold(int server, BootTag boot) const {
     return boot != 0 && !(boot == as_drained(server) && is_idle(server));
@@ -87,17 +105,15 @@ class Boots {
   }
 
  private:
-  /// Too short for a server to restart, serve and drain or restart again unheard.
-  static constexpr Slot kInTouch = slot_at(millis(500));
   struct Server {
     BootTag boot = 0;
     bool is_idle = false;
     Slot heard = 0;
-    bool has_handed_on = false;
-    BootTag forebear = 0;
-    BootTag drained = 0;
+    node::FolderId folder = 0;
+    bool is_serving = false;
+    Nanos first_sent = kNever;
+    Drain drain = {};
     BootTag as_drained = kDrained;
-    Slot called = slot_at(kLongAgo);
   };
 
   const node::KnownMap& known_;
@@ -106,6 +122,7 @@ class Boots {
   std::uint64_t map_changes_ = UINT64_MAX;
   std::uint64_t changes_ = 0;
   Slot now_ = 0;
+  Slot restarted_ = 0;
 };
 
 }  // namespace ranpool::upper

@@ -1,7 +1,5 @@
 #include "upper/census.h"
 
-#include "protocol/spread.h"
-
 namespace ranpool::upper {
 namespace {
 
@@ -35,7 +33,8 @@ void Census::begin() {
   answered_.resize(servers, boots_.now());
   answers_ = {.asked = boots_.now(),
               .boots = std::vector<BootTag>(servers),
-              .holds_earlier_runs = std::vector<bool>(servers)};
+              .holds_earlier_runs = std::vector<bool>(servers),
+              .has_single_copies = std::vector<bool>(servers)};
   // There is no roll for what came before the ledger's first run.
   awaits_all_ = ledger_.is_blank() || (ledger_.run(0) != nullptr && !ledger_.run(0)->is_settled);
   wait_ = kShortestWait;
@@ -44,7 +43,8 @@ void Census::begin() {
 void Census::ask(int server) {
   const int site = ledger_.site();
   servers_.to(NodeId::server(server), site)
-      .add(protocol::Census{static_cast<std::uint16_t>(site), round_, asked_[server].next});
+      .add(protocol::Census{static_cast<std::uint16_t>(site), round_, asked_[server].next,
+                            ledger_.head().warrant, question_.is_of_pairs, boots_.members().version});
 }
 
 bool Census::on_holding(const node::Envelope& from, const protocol::Holding& holding, Bytes entries) {
@@ -70,6 +70,8 @@ bool Census::on_holding(const node::Envelope& from, const protocol::Holding& hol
     ask(server);
   } else {
     answers_.boots[server] = Boots::tag_of(from);
+    answers_.has_single_copies[server] = !holding.is_paired;
+    answers_.hears_site |= holding.hears_site;
     if (!holding.unread) answered_[server] = boots_.now();
   }
   return true;
@@ -105,12 +107,21 @@ bool Census::has_enough() {
     lacking.add(NodeId::server(server));
   }
   answers_.has_all = lacking.is_empty();
+  if (!answers_.has_all && question_.moves_streams) {
+    // The silent one has the last copy if the other holder has restarted, or has been removed.
+    const Witnesses found = witnesses(answers_);
+    for (const std::vector<NodeId>* servers : {&found.restarted, &found.silent}) {
+      for (const NodeId server : *servers) lacking.add(server);
+    }
+  }
   // One that has only just come back needs time to answer.
   return !lacking.has_two_domains() &&
          boots_.now() - answers_.asked >= (answers_.has_all ? 1 : kShortestWait);
 }
 
-void Census::tick(std::int64_t& questions, const std::function<bool(const Answers&)>& judge) {
+void Census::tick(Question question, std::int64_t& questions,
+                  const std::function<bool(const Answers&)>& judge) {
+  question_ = question;
   const Slot now = boots_.now();
   if (!asked_.empty() && has_enough()) {
     asked_.clear();

@@ -3,9 +3,9 @@
 #include <functional>
 
 #include "protocol/ledger_messages.h"
-#include "upper/boots.h"
 #include "upper/ledger.h"
 #include "upper/server_links.h"
+#include "upper/witnesses.h"
 
 namespace ranpool::upper {
 
@@ -21,7 +21,14 @@ class Census {
     /// By server, 0 if it has not answered.
     std::vector<BootTag> boots;
     std::vector<bool> holds_earlier_runs;
-    bool has_all = false;  ///< otherwise one silent domain has not been waited for
+    std::vector<bool> has_single_copies;
+    bool hears_site = false;  ///< any of them
+    bool has_all = false;     ///< otherwise one silent domain has not been waited for
+  };
+
+  struct Question {
+    bool moves_streams = false;  ///< so it waits for a silent server that may have a last copy
+    bool is_of_pairs = false;    ///< as in protocol::Census
   };
 
   /// The arguments outlive it.
@@ -35,7 +42,10 @@ class Census {
   /// Once a slot while there is a question. It asks only while the node's `questions` are above 0, and takes
   /// from them. `judge` gets each round that enough servers have answered, and returns whether anything moved
   /// on.
-  void tick(std::int64_t& questions, const std::function<bool(const Answers&)>& judge);
+  void tick(Question question, std::int64_t& questions, const std::function<bool(const Answers&)>& judge);
+  Witnesses witnesses(const Answers& answers) const {
+    return {context_.settings, ledger_.roll(), boots_, answers.boots};
+  }
   /// There is none left.
   void rest();
   /// The servers that the present round has waited long for.
@@ -60,6 +70,7 @@ class Census {
   std::uint64_t round_ = ledger_.reader();  ///< an answer may outlast the life that asked
   std::vector<Asked> asked_;                ///< by server; empty between rounds
   std::vector<Slot> answered_;              ///< by server: when it last did, or the questions began
+  Question question_;
   Answers answers_;
   bool awaits_all_ = false;
   Slot due_ = 0;

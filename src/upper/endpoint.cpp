@@ -76,7 +76,10 @@ class Endpoint final : public node::Node {
   }
 
   void on_stop() override {
-    for (auto& [site, seat] : seats_) seat.blanks().stop_waiting(slot_at(kNever));
+    for (auto& [site, seat] : seats_) {
+      seat.blanks().stop_waiting(slot_at(kNever));
+      if (SiteLink* link = seat.serving()) link->on_stop();
+    }
   }
 
  private:
@@ -252,11 +255,10 @@ class Endpoint final : public node::Node {
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case HandedOn::kType:
-          return for_each_entry<HandedOn>(payload, [&](const HandedOn& said) {
-            boots_.set_handed_on(server, said.boot == datagram.envelope.boot);
-          });
+          return for_each_entry<HandedOn>(payload,
+                                          [&](const HandedOn& said) { boots_.on_handed_on(server, said); });
         case Hello::kType:
-          boots_.set_handed_on(server, false);
+          boots_.on_greeting(server);
           return for_each_entry<Hello>(payload, [&](const Hello& hello) {
             if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard).add(Hello{true});
           });
@@ -266,9 +268,15 @@ class Endpoint final : public node::Node {
           });
         case Holding::kType:
           return for_each_entry<Holding>(payload, [&](const Holding& holding, Bytes entries) {
+            boots_.set_folder(server, holding.folder);
             SiteLink* site = find(holding.site);
             return site != nullptr ? site->census().on_holding(datagram.envelope, holding, entries)
                                    : may_have_had(holding.site);
+          });
+        case Warrant::kType:
+          return for_each_entry<Warrant>(payload, [&](const Warrant& known) {
+            if (SiteLink* site = find(known.site))
+              site->warrantor().on_answer(datagram.envelope, known.number);
           });
         case Tenure::kType:
           return for_each_entry<Tenure>(

@@ -302,6 +302,13 @@ bool Ledger::is_accounted_for(const protocol::BlockId& block) const {
   return is_counted || is_below_floor(block);
 }
 
+bool Ledger::has_lost_before(const protocol::BlockId& block) const {
+  bool has = false;
+  for_each_span(block.user, first_seq(generation_of(block.seq)), block.seq,
+                [&](const Keyed<Span>& kept) { has |= kept.line.is_gap() && kept.line.is_marked; });
+  return has;
+}
+
 std::optional<Ledger::Standing> Ledger::standing(UserId user, Generation generation) const {
   const Seq end = first_seq(generation + 1);
   Standing its{.cursor = first_seq(generation)};

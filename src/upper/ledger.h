@@ -86,6 +86,9 @@ class Ledger {
   /// Whether the number lies in a gap of acknowledged blocks, or below the floor.
   bool is_accounted_for(const protocol::BlockId& block) const;
 
+  /// Whether the user of that block has such a gap below it.
+  bool has_lost_before(const protocol::BlockId& block) const;
+
   /// A user that has not ended.
   struct Standing {
     Seq cursor = 0;

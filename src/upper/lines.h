@@ -20,7 +20,11 @@ struct Head {
   RunId present = 0;    ///< none before the first run, and after the site's removal
   Generation base = 0;  ///< the users of all earlier generations have lost their site
   Behind behind = Behind::kNo;
-  constexpr auto fields() { return std::tie(epoch, turn, last_turn, next_turn, present, base, behind); }
+  std::uint32_t warrant = 0;  ///< as protocol::Warrant. 0.7.0 left this and the next zero
+  std::uint8_t doubted = 0;   ///< for how many tenths of a second a loss has been in question
+  constexpr auto fields() {
+    return std::tie(epoch, turn, last_turn, next_turn, present, base, behind, warrant, doubted);
+  }
   bool operator==(const Head&) const = default;
 };
 
@@ -28,9 +32,10 @@ struct Run {
   RunId id = 0;
   std::uint32_t order = 0;  ///< in which the ledger came to know them
   bool is_sealed = false;
-  bool is_settled = false;   ///< nothing that it acknowledged can be missing unnoticed
-  bool is_accepted = false;  ///< by `ranpool pool accept`, so that what is missing of it pages no more
-  constexpr auto fields() { return std::tie(id, order, is_sealed, is_settled, is_accepted); }
+  bool is_settled = false;    ///< nothing that it acknowledged can be missing unnoticed
+  bool is_accepted = false;   ///< by `ranpool pool accept`, so that what is missing of it pages no more
+  std::uint32_t warrant = 0;  ///< the ledger's, when it was recorded
+  constexpr auto fields() { return std::tie(id, order, is_sealed, is_settled, is_accepted, warrant); }
   bool operator==(const Run&) const = default;
 };
 

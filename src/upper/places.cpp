@@ -176,7 +176,7 @@ Stream* Places::claim(const protocol::Splice& mark) {
   Stream* stream = open(name);
   if (stream == nullptr || stream->is_orphan() || stream->origin().value_or(mark.origin) != mark.origin ||
       stream->has_marks_beside(present(), begun) || ledger_.has_passed(user, begun, present())) {
-    if (stream != nullptr && !stream->is_orphan()) context_.count(Counter::users_disowned);
+    if (stream != nullptr && !stream->is_orphan()) note_disowned();
     vacate(name);
     return nullptr;
   }
@@ -211,10 +211,14 @@ void Places::on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox) 
   if (take_mark(mark, mark.block.seq) != nullptr) outbox.add(protocol::Mark{mark.block});
 }
 
-void Places::on_leave(const protocol::Splice& mark, protocol::RunOutbox& outbox) {
+void Places::on_leave(const protocol::Splice& mark, bool is_last_word, protocol::RunOutbox& outbox) {
   const auto& [user, seq] = mark.block;
   const Name name{user, generation_of(seq)};
-  if (Stream* stream = take_mark(mark, seq)) stream->on_leave(present(), seq);
+  if (Stream* stream = take_mark(mark, seq); stream != nullptr && is_last_word) {
+    stream->on_leave(present(), seq);
+  } else if (stream != nullptr && stream->cursor() >= seq) {
+    vacate(name, seq);
+  }
   tidy(name);
   if (Stream* later = claimed(user); later != nullptr && later != find(name) &&
                                      count_of(later->cursor()) > 0 &&
@@ -336,7 +340,7 @@ bool Places::judge(const Census::Answers& answers, bool is_settled) {
     const auto held = answers.lowest.find(name);
     has_moved |= held != answers.lowest.end();
     stream.skip(held == answers.lowest.end() ? std::nullopt : std::optional(held->second), answers.has_all,
-                is_settled);
+                is_settled && doubt.may_settle);
     tidy(name);
   }
   return has_moved;
@@ -344,10 +348,10 @@ bool Places::judge(const Census::Answers& answers, bool is_settled) {
 
 void Places::end_settled() {
   for (auto next = doubts_.begin(); next != doubts_.end();) {
-    const Name name = (next++)->first;
+    const auto [name, doubt] = *next++;
     // Only a run that is not settled can have marked more, and the servers may hold that.
     if (name.second >= ledger_.head().base || find(name)->cursor() < find(name)->mark()) continue;
-    find(name)->skip(std::nullopt, true, true);
+    find(name)->skip(std::nullopt, true, doubt.may_settle);
     tidy(name);
   }
 }
@@ -357,6 +361,11 @@ std::int64_t Places::count_overdue() {
   for (auto& [name, doubt] : doubts_)
     count += boots_.now() > doubt.since + kLongWait && !std::exchange(doubt.is_counted, true) ? 1 : 0;
   return count;
+}
+
+void Places::note_disowned() {
+  context_.count(Counter::users_disowned);
+  has_disowned_ = true;
 }
 
 void Places::owe(UserId user) {
@@ -384,7 +393,7 @@ void Places::disown_rivalled(Slot heard) {
     rivalled_.erase(user);
     const Stream* stream = claimed(user);
     if (stream == nullptr || !stream->has_copies_beside(present(), place(user).claim->begun)) continue;
-    context_.count(Counter::users_disowned);
+    note_disowned();
     vacate({user, place(user).claim->generation});
   }
 }

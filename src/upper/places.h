@@ -33,7 +33,8 @@ class Places {
 
   // The present run's word.
   void on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox);
-  void on_leave(const protocol::Splice& mark, protocol::RunOutbox& outbox);
+  /// Unless it `is_last_word`, the user ends as an orphan does.
+  void on_leave(const protocol::Splice& mark, bool is_last_word, protocol::RunOutbox& outbox);
   void on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox& outbox);
   void on_old_mark(const protocol::OldMark& mark);
   void on_gone(const protocol::Gone& gone);
@@ -50,6 +51,8 @@ class Places {
   bool has_all_marked() const;
   bool has_users() const;
   bool has_orphans() const;
+  /// Whether the present run has lost a user against its will since the last call.
+  bool take_news_of_disowning() { return std::exchange(has_disowned_, false); }
   /// Before it is destroyed in a node that runs on.
   void leave_gauges();
 
@@ -63,6 +66,10 @@ class Places {
   bool judge(const Census::Answers& answers, bool is_settled);
   /// The same with no answers, for the users of runs that are all settled.
   void end_settled();
+  /// The operator's word settles runs, but proves nothing of the users that wait now.
+  void unsettle_doubts() {
+    for (auto& [name, doubt] : doubts_) doubt.may_settle = false;
+  }
   /// Returns how many streams have waited long for the servers, and were not counted before.
   std::int64_t count_overdue();
 
@@ -99,6 +106,7 @@ class Places {
   struct Doubt {
     Slot since = 0;
     bool is_counted = false;
+    bool may_settle = true;
   };
 
   Place& place(UserId user) { return places_[user - ledger_.first_user()]; }
@@ -121,6 +129,7 @@ class Places {
   /// After any call that may have ended the stream, or its doubt.
   void tidy(Name name);
   void owe(UserId user);
+  void note_disowned();
 
   protocol::Context& context_;
   Calls& calls_;
@@ -135,6 +144,7 @@ class Places {
   std::vector<UserId> owed_;
   std::vector<protocol::BlockId> synced_;  ///< the cursors of this slot's sync
   std::vector<Lagging> lagging_;
+  bool has_disowned_ = false;
 };
 
 }  // namespace ranpool::upper

@@ -22,25 +22,46 @@ void RollCall::draw() {
   unsaved_[++number_] = std::move(drawn);
 }
 
-void RollCall::follow_drains() {
-  if (std::exchange(followed_, boots_.changes()) == boots_.changes() && !awaits_return_) return;
-  awaits_return_ = false;
+// A drain hands blocks to any server in service, and that may have been in an earlier boot than the one
+// heard.
+void RollCall::doubt_heirs(std::vector<BootTag>& roll, Nanos handed_on) const {
+  for (int server = 0; server < boots_.servers(); ++server) {
+    const bool is_new = roll[server] == 0 || roll[server] >= kDrained || entered_.contains(server);
+    if (is_new && !boots_.is_idle(server) && boots_.first_sent(server) > handed_on)
+      roll[server] = kUnknownBoot;
+  }
+}
+
+void RollCall::follow_drains(bool is_fenced) {
+  const bool is_as_fenced = std::exchange(was_fenced_, is_fenced) == is_fenced;
+  if (std::exchange(followed_, boots_.changes()) == boots_.changes() && is_as_fenced) return;
+  if (!is_fenced) fenced_.clear();
   std::vector<BootTag> roll = ledger_.roll();
   for (int server = 0; server < boots_.servers(); ++server) {
     BootTag& boot = roll[server];
-    if (boot != 0 && boot == boots_.forebear_of(server)) boot = boots_.of(server);
+    const Boots::Drain& drain = boots_.drain_of(server);
     if (boots_.is_idle(server)) {
-      if (boot != 0 && boot == boots_.drained_in(server)) boot = boots_.as_drained(server);
-    } else if (boot >= kDrained) {
-      const BootTag returned = boots_.returned_in(server);
-      if (returned != 0) boot = returned;
-      awaits_return_ |= returned == 0;
-    } else if (boot == 0) {
-      // Another's drain may hand it blocks.
+      const bool is_rolled =
+          (boot != 0 && boot == drain.boot) || (boot >= kDrained && fenced_.contains(server));
+      if (is_rolled && boot != drain.as_drained && drain.as_drained == boots_.as_drained(server)) {
+        boot = drain.as_drained;
+        doubt_heirs(roll, drain.since);
+      }
+      if (is_fenced && boot == boots_.as_drained(server)) fenced_.insert(server);
+    } else if (boot >= kDrained && !fenced_.contains(server)) {
+      // The site may have used a boot that was never heard.
+      boot = drain.as_drained == boot && drain.boot == boots_.of(server) ? drain.boot : kUnknownBoot;
+    } else if ((boot == 0 || boot >= kDrained) && boots_.is_serving(server)) {
       boot = boots_.of(server);
+      fenced_.erase(server);
+      entered_.insert(server);
     }
   }
   ledger_.set_roll(roll);
+}
+
+bool RollCall::has_drained() const {
+  return std::ranges::any_of(ledger_.roll(), [](BootTag boot) { return boot >= kDrained; });
 }
 
 void RollCall::on_run(bool is_clean) {
@@ -49,11 +70,11 @@ void RollCall::on_run(bool is_clean) {
   if (is_clean) ledger_.set_roll(unsaved_.extract(number_).mapped());
 }
 
-void RollCall::on_echo(const protocol::RollEcho& echo, bool are_earlier_settled,
-                       protocol::RunOutbox& outbox) {
+bool RollCall::on_echo(const protocol::RollEcho& echo, bool speaks_for_all, protocol::RunOutbox& outbox) {
   const bool is_ours = echo.upper == ledger_.reader();
-  if (const auto closed = unsaved_.find(echo.closed);
-      is_ours && are_earlier_settled && closed != unsaved_.end()) {
+  const auto closed = unsaved_.find(echo.closed);
+  const bool has_closed = is_ours && speaks_for_all && closed != unsaved_.end();
+  if (has_closed) {
     std::vector<BootTag> roll = std::move(closed->second);
     roll.resize(ledger_.roll().size());
     // A later roll may have a server that this one had not.
@@ -63,12 +84,13 @@ void RollCall::on_echo(const protocol::RollEcho& echo, bool are_earlier_settled,
     ledger_.set_roll(roll);
     unsaved_.erase(unsaved_.begin(), std::next(closed));
   }
-  if (!calls_.is_synced(saved_by_)) return;
+  if (!calls_.is_synced(saved_by_)) return has_closed;
   if (!is_ours || echo.held != number_) {
     outbox.add_with(protocol::Roll{number_}, members_);
     outbox.flush();
   }
   if (changes_ != boots_.changes()) draw();
+  return has_closed;
 }
 
 }  // namespace ranpool::upper

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/run_outbox.h"
 #include "upper/boots.h"
 #include "upper/ledger.h"
@@ -18,15 +20,18 @@ class RollCall {
   /// An echo is good only for the run that was sent the roll. If `is_clean`, nothing that is acknowledged can
   /// be missing, so no echo is needed.
   void on_run(bool is_clean);
-  /// For each of the run's notices. The echo counts only if the site's earlier runs are settled, since they
-  /// share the roll.
-  void on_echo(const protocol::RollEcho& echo, bool are_earlier_settled, protocol::RunOutbox& outbox);
+  /// For each of the run's notices. The echo counts only if it `speaks_for_all` unsettled runs, since they
+  /// share the roll. Returns whether it has closed one.
+  bool on_echo(const protocol::RollEcho& echo, bool speaks_for_all, protocol::RunOutbox& outbox);
   /// Once a slot while a run is unsettled. A drain harms no block, so it needs no echo, and a rolling restart
-  /// pages for no site that is off.
-  void follow_drains();
+  /// pages for no site that is off. While the site `is_fenced`, no server that is called back would serve it.
+  void follow_drains(bool is_fenced);
+  /// Whether the roll has a server as drained.
+  bool has_drained() const;
 
  private:
   void draw();
+  void doubt_heirs(std::vector<BootTag>& roll, Nanos handed_on) const;
 
   protocol::Context& context_;
   Calls& calls_;
@@ -34,7 +39,9 @@ class RollCall {
   const Boots& boots_;
   std::uint64_t changes_ = 0;
   std::uint64_t followed_ = UINT64_MAX;
-  bool awaits_return_ = false;
+  bool was_fenced_ = false;
+  std::set<int> fenced_;   ///< drained servers that were still idle when the site was
+  std::set<int> entered_;  ///< servers whose boots have entered the roll with no echo
   std::uint32_t number_ = 0;
   std::map<std::uint32_t, std::vector<BootTag>> unsaved_;  ///< by number
   std::vector<std::uint8_t> members_;                      ///< of the last, as in protocol::Roll

@@ -10,10 +10,8 @@ using Phase = PairNotice::Phase;
 constexpr Slot kEchoSlots = 4;
 // A block is relayed before its mark is reported, so one that is this much later has met a fault.
 constexpr Slot kWantSlots = 8;
-// A site that is removed while it runs reports until it has drained, and is left to do so.
+// A site that is removed while it runs has this long to drain.
 constexpr Slot kSilentSlots = slot_at(millis(100));
-// A site needs no store to start.
-constexpr Slot kStorePatience = slot_at(millis(100));
 // So that a site which starts with the pool has all servers in its first roll.
 constexpr Slot kServersPatience = slot_at(millis(15));
 
@@ -58,6 +56,7 @@ bool SiteLink::on_relay(NodeId server, const Relay& relay, Bytes block) {
   // A holder keeps relaying only while it hears from this node.
   Outbox& outbox = servers_.to(server, index());
   const Copy copy{relay.block, relay.origin, block, relay.slot, relay.snr, {server, other}};
+  if (copy.id.run != ledger_.head().present || !warrantor_.is_held()) alarm_.on_copy(copy);
   const Places::Reply reply = places_.on_copy(copy);
   if (reply == Places::Reply::kConfirm) handing_.confirm(copy.id, copy.holders);
   if (reply == Places::Reply::kLacking) outbox.add(Lacking{copy.id});
@@ -120,7 +119,9 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
                                      [&](const Splice& mark) { places_.on_mark(mark, outbox_); });
     case Leave::kType:
       return each.operator()<Leave>([&](const Leave& leave) { return is_own(leave.mark.block); },
-                                    [&](const Leave& leave) { places_.on_leave(leave.mark, outbox_); });
+                                    [&](const Leave& leave) {
+                                      places_.on_leave(leave.mark, has_last_word(leave.mark.origin), outbox_);
+                                    });
     case GivenUp::kType:
       return each.operator()<GivenUp>(
           [&](const GivenUp& said) {
@@ -169,17 +170,10 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   if (!is_sealed(run()) && notice.phase == Phase::kServing &&
       (!is_present() || ledger_.run(run())->is_settled || ledger_.run(run())->is_accepted))
     record(run(), 0, notice.phase);
-  if (!is_sealed(run()) && is_present()) roll_.on_echo(notice.roll, alarm_.are_earlier_settled(), outbox_);
+  if (!is_sealed(run()) && is_present()) on_echo(notice.roll);
 
   if (!calls_.is_synced(recorded_by_)) return true;
-  // A drain is over only when the application has the blocks of the site's earlier users too.
-  const bool has_left = is_sealed(run()) && !places_.has_orphans();
-  // Until the store has the run's turn, a backup from before the run would pass for the latest.
-  const bool awaits_store = turn_.is_taking() && boots_.now() < recorded_at_ + kStorePatience;
-  if (has_left || (is_present() && notice.phase != Phase::kServing && !awaits_store)) {
-    outbox_.add(Recorded{ledger_.head().base, has_left});
-    outbox_.flush();
-  }
+  answer(notice.phase);
   // The site's word is for one version of the map, so that a drain which was called off does not count for
   // the next.
   const node::Duty::Order order = duty_.order();
@@ -189,14 +183,46 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   return true;
 }
 
+void SiteLink::on_echo(const RollEcho& echo) {
+  // It closes a roll only once every ACK that its memory knows of is safe.
+  const bool speaks_for_all =
+      alarm_.are_earlier_settled() || (has_age_ && alarm_.are_unsettled_its_forebears());
+  if (roll_.on_echo(echo, speaks_for_all, outbox_) && !alarm_.are_earlier_settled()) alarm_.settle_earlier();
+}
+
+bool SiteLink::has_last_word(RunId origin) const {
+  if (!warrantor_.is_held()) return is_sealed(run()) && alarm_.are_earlier_settled();
+  return origin == run() || alarm_.are_unsettled_its_forebears();
+}
+
+void SiteLink::answer(Phase phase) {
+  using enum Withdrawn::Cause;
+  // A drain is over only when the application has the blocks of the site's earlier users too.
+  const bool has_left = is_sealed(run()) && !places_.has_orphans();
+  // Until the store has the run's turn, a backup from before the run would pass for the latest. A retired one
+  // begins only to hand over.
+  const bool may_begin =
+      is_present() && phase != Phase::kServing && !turn_.is_taking() && (warrantor_.is_held() || is_retired_);
+  if (has_left || may_begin) {
+    outbox_.add(Recorded{ledger_.head().base, has_left, warrantor_.is_held() ? warrantor_.number() : 0});
+  } else if (!warrantor_.is_held() && !is_sealed(run())) {
+    outbox_.add(Withdrawn{is_retired_ ? kRetired : is_out() ? kRemoved : kStale});
+  } else {
+    return;
+  }
+  outbox_.flush();
+}
+
 void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   const bool is_known = run == ledger_.head().present;
   // A sealed run is a replay, unless its successor has gone and it has the address again. It then has to be
   // told what became of its users, and to seal anew.
   if (is_sealed(run) && this->run() != 0 && silence() < kSilentSlots) return;
+  // One that cannot read the map would serve.
+  const bool stays_idle = is_out() || (boots_.members().of(outbox_.to()).is_drained && !start.is_leaving);
   if (phase != Phase::kServing && !is_known &&
-      (is_out() || (boots_.now() < began_ + kServersPatience &&
-                    (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
+      (stays_idle || (boots_.now() < began_ + kServersPatience &&
+                      (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
     return;
   // A new run costs a turn, and a new folder a change of the map. A removed site's folder replaces none.
   const bool has_moved = start.folder != 0 && start.folder != folder_ && !is_out();
@@ -206,6 +232,8 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   // The last one's clock may have been ahead.
   notice_.slot = slot_at(kLongAgo);
   if (has_moved) context_.host.turns().note_folder(index(), folder_ = start.folder);
+  has_age_ = start.has_age;
+  is_retired_ = context_.host.known_map().is_retired(outbox_.to(), start.folder);
   if (is_known) {
     // It takes Recorded as the word that the application knows its users.
     if (phase == Phase::kFresh) places_.announce_all(ledger_.head().base);
@@ -213,12 +241,17 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   } else if (is_new) {
     record(run, start.least, phase);
   }
+  // Whoever has the warrant, it is not this one, and only the present run may be served.
+  if (is_retired_ || (phase == Phase::kServing && start.warrant != warrantor_.number()))
+    warrantor_.withdraw();
 }
 
 void SiteLink::record(RunId run, Generation least, Phase phase) {
   const bool is_blank = ledger_.is_blank() && ledger_.head().behind == Head::Behind::kNo;
   // Some ledger gave it its users.
   if (ledger_.is_blank() && phase != Phase::kFresh) ledger_.note_behind(Head::Behind::kBeganEmpty);
+  if (phase != Phase::kServing && !(is_blank && phase == Phase::kFresh && !places_.has_users()))
+    warrantor_.issue();
   Generation base = ledger_.head().base;
   if (phase == Phase::kFresh && !context_.planted(PlantedBug::kReuseNumbers))
     base = is_blank && least == 0 && !places_.has_users() ? 0 : places_.orphan_all(least);
@@ -229,7 +262,7 @@ void SiteLink::record(RunId run, Generation least, Phase phase) {
   // So it does for whichever runs had users before a ledger's first.
   if (ledger_.is_blank() && places_.has_orphans()) ledger_.set_run({});
   const Run* known = ledger_.run(run);
-  ledger_.set_run({run, known != nullptr ? known->order : 0});
+  ledger_.set_run({.id = run, .order = known != nullptr ? known->order : 0, .warrant = warrantor_.number()});
   Head head = ledger_.head();
   if (std::exchange(head.present, run) != run) places_.on_run();
   head.base = base;
@@ -238,7 +271,6 @@ void SiteLink::record(RunId run, Generation least, Phase phase) {
   roll_.on_run(phase != Phase::kServing && alarm_.are_earlier_settled());
   if (phase == Phase::kFresh) places_.attach_all(base);
   recorded_by_ = calls_.last();
-  recorded_at_ = boots_.now();
   turn_.renew();
 }
 
@@ -257,18 +289,24 @@ void SiteLink::on_stray(const CopyId& block) {
 void SiteLink::watch_removal() {
   // A spare that has never been in has had no users.
   const node::Members::Term term = boots_.members().of(outbox_.to());
-  removed_slots_ = term.is_out && term.since > 0 ? removed_slots_ + 1 : 0;
+  const bool is_removed = term.is_out && term.since > 0;
+  removed_slots_ = is_removed || (is_retired_ && is_serving()) ? removed_slots_ + 1 : 0;
   const RunId present = ledger_.head().present;
-  const bool has_gone =
-      std::min(removed_slots_, silence()) >= kSilentSlots || (present != 0 && is_sealed(present));
+  // Servers refuse its open blocks, so it would never drain.
+  const bool is_overdue = removed_slots_ == kSilentSlots && !is_sealed(run());
+  const bool has_gone = is_overdue || std::min(removed_slots_, silence()) >= kSilentSlots ||
+                        (present != 0 && is_sealed(present));
   if (removed_slots_ == 0 || !has_gone) return;
   if (present == 0 && (removed_slots_ % kSilentSlots != 0 || !places_.has_users())) return;
+  warrantor_.withdraw();
   const Generation base = places_.orphan_all(0);
   Head head = ledger_.head();
   head.present = 0;
   head.base = base;
   ledger_.set_head(head);
   alarm_.on_runs();
+  // If it is heard again it starts over, and so learns of its users' ends.
+  if (is_overdue) outbox_.set_run(0);
 }
 
 bool SiteLink::is_serving() const {
@@ -282,9 +320,17 @@ void SiteLink::follow_store() {
 void SiteLink::tick(std::int64_t& questions) {
   watch_removal();
   const Run* present = ledger_.run(ledger_.head().present);
-  if (!alarm_.are_earlier_settled() || (present != nullptr && !present->is_settled)) roll_.follow_drains();
-  alarm_.tick(silence(), questions);
+  if (!alarm_.are_earlier_settled() || (present != nullptr && !present->is_settled)) {
+    roll_.follow_drains(!warrantor_.is_held() && warrantor_.is_stored());
+    // Its own roll still has that server, which may be called back, serve it and restart unheard.
+    if (silence() >= kSilentSlots && warrantor_.is_held() && roll_.has_drained() &&
+        alarm_.ask_whether_gone(silence()))
+      warrantor_.withdraw();
+  }
   places_.disown_rivalled(heard_);
+  if (places_.take_news_of_disowning() || (present != nullptr && present->is_settled)) warrantor_.withdraw();
+  warrantor_.tick();
+  alarm_.tick(silence(), questions);
   // Sites take turns.
   const Slot turn = boots_.now() + index() / context_.settings.uppers;
   if (turn % kWantSlots == 0) places_.want_missing(outbox_);

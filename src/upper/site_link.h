@@ -37,6 +37,7 @@ class SiteLink {
   bool is_serving() const;
   TurnTaker& turn() { return turn_; }
   Census& census() { return census_; }
+  Warrantor& warrantor() { return warrantor_; }
 
   /// These return whether the datagram or the message was good.
   bool on_datagram(const node::Datagram& datagram);
@@ -47,6 +48,7 @@ class SiteLink {
   void grow() { ledger_.grow(); }
   void follow_store();
   void tick(std::int64_t& questions);
+  void on_stop() { alarm_.on_stop(silence()); }
   /// As Places::prefetch.
   void prefetch(UserId user) const { places_.prefetch(user); }
 
@@ -62,6 +64,7 @@ class SiteLink {
   bool on_notice(const Reading& reading, const protocol::PairNotice& notice);
   void on_start(RunId run, const protocol::RunStart& start, protocol::PairNotice::Phase phase);
   void record(RunId run, Generation least, protocol::PairNotice::Phase phase);
+  void on_echo(const protocol::RollEcho& echo);
   void on_seal();
   void on_stray(const protocol::CopyId& block);
   bool is_own(const protocol::BlockId& block) const {
@@ -74,6 +77,10 @@ class SiteLink {
   /// In a datagram that names no run.
   void greet(bool asks_for_run);
   void watch_removal();
+  /// Whether the present run knows of every ACK that a user from that run may have had.
+  bool has_last_word(RunId origin) const;
+  /// Tells the present run what it may do.
+  void answer(protocol::PairNotice::Phase phase);
 
   protocol::Context& context_;
   Calls& calls_;
@@ -83,23 +90,25 @@ class SiteLink {
   protocol::RunOutbox outbox_;
   Ledger ledger_;
   TurnTaker turn_;
+  Warrantor warrantor_{ledger_, turn_, boots_, servers_};
   RollCall roll_{context_, calls_, ledger_, boots_};
   Census census_{context_, ledger_, boots_, servers_};
   Handing handing_{context_, calls_, ledger_, servers_};
   Places places_{context_, calls_, ledger_, handing_, boots_, census_};
-  Alarm alarm_{context_, ledger_, handing_, places_, boots_, census_};
+  Alarm alarm_{context_, ledger_, handing_, places_, boots_, census_, warrantor_};
 
   protocol::PairNotice notice_;
   Calls::Number recorded_by_ = 0;  ///< the run, or its seal
   protocol::WriteRation starts_;
   node::FolderId folder_ = 0;  ///< the last that it has noted for the site
   Slot heard_ = 0;             ///< as Boots::now: the present run
-  Slot recorded_at_ = slot_at(kLongAgo);
   Slot began_ = 0;
   Slot greeted_ = -1;
   Slot removed_slots_ = 0;
   bool owes_answer_ = false;
   bool has_heard_ = false;
+  bool has_age_ = false;     ///< as in its RunStart
+  bool is_retired_ = false;  ///< the folder of the run that was heard last
 };
 
 }  // namespace ranpool::upper

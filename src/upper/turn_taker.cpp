@@ -32,9 +32,12 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
   }
   const Head& head = ledger_.head();
   if (step_ == Step::kSaving && calls_.is_synced(saved_by_)) {
-    turns.swap(
-        ledger_.site(),
-        {from_, {.number = head.turn + 1, .value = head.next_turn, .holder = holder_, .pages = pages}});
+    turns.swap(ledger_.site(), {from_,
+                                {.number = head.turn + 1,
+                                 .value = head.next_turn,
+                                 .holder = holder_,
+                                 .pages = pages,
+                                 .warrant = head.warrant}});
     step_ = Step::kSwapping;
   }
   is_wanted_ |= step_ == Step::kIdle && ++age_ >= kLongestTurn;
@@ -91,6 +94,8 @@ void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   Head head = ledger_.head();
   if (!is_ours) head.behind = ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack;
   head.turn = std::max(head.turn, stored.number);
+  // Another ledger gave that one, to whichever host it heard.
+  if (stored.warrant > head.warrant || !is_ours) head.warrant = std::max(head.warrant, stored.warrant) | 1;
   head.last_turn = stored.value;
   head.next_turn = boot_from(mix(mix(ledger_.reader(), ledger_.site()), ++drawn_));
   ledger_.set_head(head);

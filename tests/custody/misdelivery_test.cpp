@@ -38,6 +38,10 @@ TEST_F(Repeats, ChangeNothingInARecoveryOrAReboot) {
 }
 
 TEST_F(Repeats, OfOneFailureToDecodeLeaveTheThirdCopyForTheStandby) {
+  // So that only the upper node's want has it decoded again.
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Secure::kType);
+  };
   send_and_lose_the_office(1);
   stage.run_for(millis(30));
   for (int copy = 0; copy < 8; ++copy)

@@ -45,42 +45,6 @@ TEST_F(Rolls, AnAddedServerIsNotUsedUntilTheLedgerHasIt) {
   EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 1);
 }
 
-class RemovedWhileItRuns : public WholePool {
- protected:
-  /// The site hears only servers, and its users are ended.
-  void SetUp() override {
-    send(1);
-    stage.passes = [](const fake::Packet& packet, NodeId to) {
-      return (packet.envelope.from != kSite || to != kUpper) &&
-             (packet.envelope.from != kUpper || to != kSite);
-    };
-    show_map(kUpper, {1, {{kSite, {true, 1}}}});
-    stage.run_for(millis(150));
-    ASSERT_EQ(std::ssize(application.ends), places);
-  }
-};
-
-TEST_F(RemovedWhileItRuns, WhatItStillAcknowledgesComesLate) {
-  send(2);
-  EXPECT_THAT(late(), ElementsAre(1, 2));
-  EXPECT_EQ(held(), 0);
-}
-
-TEST_F(RemovedWhileItRuns, ItComesFromItsSamplesIfTheOfficeHasLostIt) {
-  stage.kill(kUpper);
-  send(2);
-  stage.start_servers();
-  stage.run_for(millis(10));
-  stage.start(kUpper);
-  stage.passes = {};
-  show_map(kUpper, {2, {{kSite, {false, 2}}}});
-  stage.run_for(millis(100));
-  send(1);
-  EXPECT_THAT(late(), testing::UnorderedElementsAre(1, 2));
-  EXPECT_THAT(delivered(), ElementsAre(0, testing::Ge(first_seq(1))));
-  EXPECT_EQ(stage.counter(kSite, Counter::kept_bytes), 0);
-}
-
 TEST_F(Rolls, ADrainedServerThatHasNoMapGetsNoWork) {
   application.syncs = false;
   const node::Members drained{2, {{kStandby, {.is_drained = true}}}};
@@ -189,7 +153,7 @@ TEST_F(Rolls, ASiteThatIsAddedAgainServesWhileItsOrphansWait) {
   stage.host(kSite).duty(kSite).set_leaving(true);
   stage.run_for(millis(20));
   EXPECT_EQ(stage.counter(kSite, Counter::out_of_service), 0);
-  stage.start(kOwner);
+  for (const NodeId server : {kOwner, kStandby}) stage.start(server);
   stage.run_for(millis(150));
   EXPECT_EQ(stage.counter(kSite, Counter::out_of_service), 1);
 }

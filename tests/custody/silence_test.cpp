@@ -88,19 +88,27 @@ TEST_F(Silence, TheNewUsersProgressDoesNotHideTheOldOnesLoss) {
   EXPECT_TRUE(pages());
 }
 
-// Only the site could have echoed a roll with their new boots.
-TEST_F(Silence, RestartsInTurnWhileACrashedSiteIsAwayPageUntilAcceptedAndCountNothingAsLost) {
+TEST_F(Silence, RestartsInTurnWhileACrashedSiteIsAwayRaiseNoPage) {
   send(1);
   stage.kill(kSite);
   for (int server = 0; server < 4; ++server) restart(server);
   stage.start(kUpper);
   stage.kill(NodeId::server(3));
   reboot_site();
-  EXPECT_TRUE(pages());
-  EXPECT_THAT(application.gaps, IsEmpty());
-  EXPECT_EQ(std::ssize(application.ends), places);
-  stage.turns[0].accept();
   EXPECT_FALSE(pages());
+  EXPECT_THAT(application.gaps, IsEmpty());
+  EXPECT_THAT(application.ends, testing::UnorderedElementsAreArray(all_ends()));
+}
+
+TEST_F(Silence, UsersWaitForOneSilentHolderIfTheOtherHasRestarted) {
+  reboot_site_out_of_a_split();
+  far_side = {NodeId::server(1)};
+  restart(0);
+  EXPECT_TRUE(pages());
+  EXPECT_THAT(application.ends, IsEmpty());
+  heal();
+  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(std::ssize(application.ends), places);
 }
 
 TEST_F(Silence, ARestartIsNotForgivenUntilItsBlocksAreCopiedAgain) {

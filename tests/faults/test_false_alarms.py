@@ -125,7 +125,7 @@ class FalseAlarms(FaultTest):
         pool.allow(0.2)
         for server in pool.servers:
             restart_carefully(pool, server)
-        self.expect_a_page_that_does_not_say_lost(pool)
+        self.expect_clean_ends(pool)
 
     def test_servers_restart_in_turn_while_the_site_cannot_close_a_roll(self) -> None:
         pool = self.serving(Pool())
@@ -137,7 +137,7 @@ class FalseAlarms(FaultTest):
         pool.power_off(pool.site)
         pool.upper.turn(sync_slots=4)
         pool.site.turn(load=0.3)
-        self.expect_a_page_that_does_not_say_lost(pool)
+        self.expect_clean_ends(pool)
 
     def test_drained_site_and_all_other_hosts_reboot(self) -> None:
         pool = self.serving(Pool(etcd=True))
@@ -271,7 +271,18 @@ class FalseAlarms(FaultTest):
             pool.until("it is back", server.metrics)
             pool.allow(0.4)
         pool.site.turn(fades=0.05, load=0.3)
-        self.expect_a_page_that_does_not_say_lost(pool)
+        self.expect_clean_ends(pool)
+
+    def test_all_processes_crash_together_and_the_site_keeps_its_state(self) -> None:
+        pool = self.serving(Pool())
+        pool.kill(*pool.nodes)
+        pool.start(pool.site, *pool.servers)
+        pool.serve()
+        pool.start()
+        pool.until("the upper node has its turn", lambda: not pool.upper.metric("awaits_turn"))
+        pool.allow(PAGE_S, pool.pages)
+        pool.expect("no page stands", lambda: not pool.pages())
+        pool.judge(may_alarm=True)
 
     def test_new_pool_starts_with_two_servers_late(self) -> None:
         pool = self.use(Pool(servers=4))

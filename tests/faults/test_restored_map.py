@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from harness import FaultTest, Node, Pool, now
+from harness.pool import ALARMS
 
 
 def restore(pool: Pool, backup: bytes) -> None:
@@ -212,7 +213,9 @@ class RestoredMap(FaultTest):
         pool.plug(last)
         last.turn(load=0.3)
         pool.expect_service(50, last)
-        pool.judge()
+        # The site was silent for a second while it had the last copies, which rightly pages until it is back.
+        self.assertEqual(pool.judge(may_alarm=True).unsettled_ends(), [])
+        pool.expect("the page clears", lambda: not pool.pages(ALARMS))
 
     def test_application_is_restored_from_an_earlier_drain_of_its_site(self) -> None:
         self.restore_from_an_earlier_drain(servers_off=0)

@@ -73,6 +73,30 @@ class SiteAddedAgain(FaultTest):
         pool.expect_service(300)
         pool.judge()
 
+    def start_a_dead_site_again_beside_restarted_servers(self, have_store: bool) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.kill(pool.site)
+        pool.command("remove", pool.site, "--force")
+        pool.until("its users end", lambda: pool.upper.count("end") >= PLACES)
+        pool.until_synced()
+        pool.add(pool.site)
+        pool.kill(pool.upper, *pool.servers)
+        heal = pool.cut_from_etcd(*([] if have_store else pool.servers))
+        since = now()
+        pool.start(pool.site, *pool.servers)
+        pool.allow_service(0.4, 1)
+        self.assertEqual(pool.site.count("pass", since=since), 0)
+        pool.start(pool.upper)
+        pool.expect_service()
+        heal()
+        pool.judge()
+
+    def test_site_is_added_again_and_only_the_store_knows_that_its_users_ended(self) -> None:
+        self.start_a_dead_site_again_beside_restarted_servers(have_store=True)
+
+    def test_site_is_added_again_and_no_server_can_learn_that_its_users_ended(self) -> None:
+        self.start_a_dead_site_again_beside_restarted_servers(have_store=False)
+
     def test_site_misses_its_removal(self) -> None:
         pool = self.serving(Pool(etcd=True))
         remove_and_add_unplugged_site(pool)

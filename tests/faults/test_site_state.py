@@ -15,15 +15,14 @@ def leave_only_third_copies(pool: Pool) -> None:
     pool.kill(pool.site)
 
 
-def expect_a_page_for_the_loss(pool: Pool, lost_until: float) -> None:
-    """No node has a trace of what was acknowledged after the backup, so its users may carry on over it."""
+def expect_a_page_for_the_loss(pool: Pool, lost_from: float, lost_until: float) -> None:
+    """No node has a trace of what was acknowledged after the backup, so its users must end as unsettled."""
     pool.quiet()
     pool.expect(
         "the later blocks come", lambda: all(ack.time < lost_until for ack in pool.ledger().missing())
     )
     pool.expect("a loss cannot be ruled out", lambda: pool.upper.metric("runs_in_doubt"))
-    if breaches := pool.ledger().breaches(excused_before=lost_until):
-        raise AssertionError("\n".join(breaches))
+    pool.judge(named_loss_from=lost_from, may_be_late=True)
 
 
 def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
@@ -46,11 +45,7 @@ def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
     if not pool.allow_service(0.3, 100) and not pool.site.is_running:
         pool.power_off(pool.site)
         pool.start()
-    expect_a_page_for_the_loss(pool, lost_until)
-    if head:
-        pool.judge(named_loss_from=0)
-    elif lost := pool.ledger().missing(before=saved):
-        raise AssertionError(f"the state had {lost[0]}")
+    expect_a_page_for_the_loss(pool, 0 if head else saved, lost_until)
 
 
 class SiteState(FaultTest):
@@ -197,6 +192,7 @@ class SiteState(FaultTest):
         pool.stop(pool.site)
         paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.id")]
         paths += pool.upper.folder.glob("pool-turns.json") if with_turns else []
+        saved = now()
         old = {path: path.read_bytes() for path in paths}
         pool.stop(*off)
         pool.start(pool.site)
@@ -224,7 +220,7 @@ class SiteState(FaultTest):
             pool.stop(pool.upper)
         pool.start()
         pool.expect_service()
-        expect_a_page_for_the_loss(pool, lost_until)
+        expect_a_page_for_the_loss(pool, saved, lost_until)
 
     def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))

@@ -51,7 +51,7 @@ def swap_disks(servers: list[Node]) -> None:
     mount(servers)
 
 
-def start_and_mend(pool: Pool, mend: Callable[[], object], may_be_late: bool = False) -> None:
+def start_and_mend(pool: Pool, mend: Callable[[], object]) -> None:
     since = now()
     for server in pool.servers:
         server.may_exit = True
@@ -60,7 +60,7 @@ def start_and_mend(pool: Pool, mend: Callable[[], object], may_be_late: bool = F
     pool.kill(*pool.servers)
     mend()
     pool.start()
-    pool.judge(may_alarm=True, may_be_late=may_be_late)
+    pool.judge(may_alarm=True)
 
 
 class UnreadSpools(FaultTest):
@@ -70,8 +70,7 @@ class UnreadSpools(FaultTest):
         pool.destroy(pool.servers[1])
         host = pool.servers[0].host
         host.fail_disk(".spool", unreadable_tail=4096)
-        # One failure domain is not waited for.
-        start_and_mend(pool, host.fail_disk, may_be_late=True)
+        start_and_mend(pool, host.fail_disk)
 
     def test_spool_is_on_a_disk_whose_syncs_fail(self) -> None:
         pool = self.serving(Pool(servers=2))

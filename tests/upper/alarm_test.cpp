@@ -13,12 +13,34 @@ constexpr Nanos kLongEnoughToPage = millis(1100);
 class Alarm : public PlayedPool {
  protected:
   // The other site reports nothing, and must not page.
-  Alarm() { say(protocol::Seal{upper_boot}, NodeId::site(3)); }
+  Alarm() {
+    say(protocol::Seal{upper_boot}, NodeId::site(3));
+    pass(millis(5));
+  }
 
   void restart(std::initializer_list<int> indices) {
     for (const int server : indices) ++servers[server].life;
     pass(millis(5));
   }
+  void drain(int server, std::optional<Nanos> since = {}) {
+    node::Members::Term& term = members_.terms[NodeId::server(server)];
+    say(server, protocol::HandedOn{term.called, since.value_or(stage.now())});
+    term.is_drained = true;
+    show_next_map();
+  }
+  void add(int server) {
+    members_.terms[NodeId::server(server)] = {.called = members_.version + 1};
+    show_next_map();
+  }
+
+ private:
+  void show_next_map() {
+    ++members_.version;
+    stage.host(kUpper).known_map().learn(members_);
+    pass(millis(1));
+  }
+
+  node::Members members_;
 };
 
 TEST_F(Alarm, ASitesRebootBesideOneRestartedDomainDoesNotPage) {
@@ -42,15 +64,11 @@ TEST_F(Alarm, NorDoesOneAfterARollingRestart) {
 
 TEST_F(Alarm, NorDoDrainsWhileASiteIsOffButTheyHideNoCrash) {
   reports = false;
-  node::Members members;
+  pass(millis(100));
   const auto restart_drained = [&](int server) {
-    for (const bool is_drained : {true, false}) {
-      members.terms[NodeId::server(server)].is_drained = is_drained;
-      ++members.version;
-      stage.host(kUpper).known_map().learn(members);
-      pass(millis(1));
-      if (is_drained) restart({server});
-    }
+    drain(server);
+    restart({server});
+    add(server);
   };
   for (const int server : {0, 1, 2, 0}) restart_drained(server);
   pass(kLongEnoughToPage);
@@ -61,17 +79,34 @@ TEST_F(Alarm, NorDoDrainsWhileASiteIsOffButTheyHideNoCrash) {
   EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
 }
 
-TEST_F(Alarm, NorDoThoseThatOnlyTheServersTellOfUnlessTheyServedAgain) {
+TEST_F(Alarm, ADrainThatOnlyTheMapTellsOfMayBeOfALaterBoot) {
+  reports = servers[0].is_up = false;
+  restart({1});
+  drain(0);
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+}
+
+TEST_F(Alarm, AServerThatTheSiteMayHaveUsedSinceItWasCalledBackIsNoWitnessInAnotherBoot) {
   reports = false;
-  for (const bool serves_again : {false, true}) {
-    for (const int server : {0, 1, 2}) {
-      say(server, protocol::HandedOn{servers[server].life});
-      if (serves_again) say(server, protocol::Hello{true});
-      restart({server});
-    }
-    pass(kLongEnoughToPage);
-    EXPECT_EQ(counter(Counter::runs_in_doubt), serves_again ? 1 : 0);
-  }
+  drain(0);
+  restart({0, 1});
+  add(0);
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+}
+
+TEST_F(Alarm, NorIsOneThatMayHaveRestartedSinceADrainHandedItBlocks) {
+  reports = false;
+  pass(millis(100));
+  drain(0);
+  const Nanos handed_on = stage.now();
+  pass(millis(1));
+  restart({0, 2});
+  add(0);
+  drain(1, handed_on);
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
 }
 
 TEST_F(Alarm, NorDoesASealedSiteWhateverRestarts) {
@@ -156,6 +191,38 @@ TEST_F(Alarm, AServerShowsThatTheApplicationHasGoneBackWhileItsSiteIsAway) {
   EXPECT_EQ(counter(Counter::lost_blocks), 1);
 }
 
+TEST_F(Alarm, PagesInTimeOnANodeThatSkipsMostOfItsTicks) {
+  reports = false;
+  restart({0, 1});
+  for (int left = 55; left > 0; --left) {
+    stage.stall(kUpper, stage.now() + millis(18));
+    pass(millis(20));
+  }
+  pass(millis(10));
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+}
+
+TEST_F(Alarm, PagesThoughNoLifeOfTheNodeLastsASecond) {
+  reports = false;
+  restart({0, 1});
+  for (int left = 6; left > 0; --left) {
+    restart_upper();
+    pass(millis(200));
+  }
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+}
+
+TEST_F(Alarm, ADrainedSiteGetsNoNewRunUnlessItKnowsThatItIsDrained) {
+  stage.host(kUpper).known_map().learn({1, {{kSite, {.is_drained = true}}}});
+  reports = false;
+  stage.log.clear();
+  for (int left = 3; left > 0; --left) {
+    pass(millis(10));
+    begin(kSecondRun, Phase::kFresh);
+  }
+  EXPECT_THAT(stage.sent<protocol::Recorded>(), IsEmpty());
+}
+
 using Turns = Alarm;
 
 TEST_F(Turns, ALedgerFromBeforeTheLastRunIsStaleUntilItIsAdopted) {
@@ -217,7 +284,7 @@ TEST_F(Turns, AStartWaitsForTheStoreAndServiceDoesNot) {
   EXPECT_EQ(counter(Counter::awaits_turn), 0);
 }
 
-TEST_F(Turns, AFreshRunWaitsAWhileForTheStore) {
+TEST_F(Turns, AFreshRunWaitsUntilTheStoreHasItsTurn) {
   const auto is_admitted_after = [&](Nanos span) {
     pass(span);
     stage.log.clear();
@@ -226,7 +293,8 @@ TEST_F(Turns, AFreshRunWaitsAWhileForTheStore) {
   };
   stage.has_store = false;
   begin(kSecondRun, Phase::kFresh);
-  EXPECT_FALSE(is_admitted_after(millis(90)));
+  EXPECT_FALSE(is_admitted_after(millis(900)));
+  stage.has_store = true;
   EXPECT_TRUE(is_admitted_after(millis(20)));
 }
 

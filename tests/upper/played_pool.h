@@ -147,8 +147,9 @@ class PlayedPool : public testing::Test {
       const auto length = static_cast<std::uint16_t>(held.size() * wire_size<protocol::Held>());
       const auto places = static_cast<std::uint32_t>(stage.settings.users_per_site());
       stage.play({to, server.life}, kUpper, [&](auto& outbox) {
-        WireWriter out =
-            outbox.add(protocol::Holding{census.site, census.round, 0, places, false, length}, length);
+        WireWriter out = outbox.add(
+            protocol::Holding{.site = census.site, .round = census.round, .next = places, .length = length},
+            length);
         for (const protocol::Held& one : held) out.put(one);
       });
     }

@@ -43,7 +43,7 @@ TEST_F(Runs, TheApplicationKnowsAFreshRunsUsersBeforeTheRunHearsOfThemFromALater
   stage.application.present.clear();
   stage.log.clear();
   begin(kSecondRun, Phase::kFresh);
-  EXPECT_THAT(stage.sent<protocol::Recorded>(), ElementsAre(FieldsAre(generation, false)));
+  EXPECT_THAT(stage.sent<protocol::Recorded>(), ElementsAre(FieldsAre(generation, false, 2)));
   EXPECT_THAT(stage.application.present, testing::Contains(testing::Pair(kUser, generation)));
 }
 

@@ -36,6 +36,7 @@
   X(refused_cores, "server: blocks refused for core time")                                          \
   X(refused_memory, "server: blocks refused for held memory")                                       \
   X(refused_alone, "server: blocks refused since no other server could hold a copy")                \
+  X(refused_warrant, "server: blocks refused since their site may be removed or replaced")          \
   X(downlink_shed, "server or upper: downlink slots left blank at admission")                       \
   X(suspicions, "server: times a partner fell silent")                                              \
   X(downlink_rejected, "upper: downlink slots left blank because the application's blocks were wrong")

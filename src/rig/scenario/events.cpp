@@ -75,7 +75,7 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
       key("age_s", e.age, Number{1e-6, 60, kSeconds});
       break;
     case Action::kPool:
-      key("change", e.change, Choice{"add", "drain", "remove", "spare", "move", "apply"});
+      key("change", e.change, Choice{"add", "drain", "remove", "spare", "move", "apply", "accept", "adopt"});
       key("nodes", e.nodes, nodes);
       if (e.change == Event::Change::kMove) key("to", e.node, nodes);
       key("force", e.force, Flag{});
@@ -144,6 +144,8 @@ void check_map_event(const Event& event, const Values& values) {
       values.at("nodes").fail("only servers and sites can be spares");
     if (node.kind() != NodeKind::kSite && event.change == Event::Change::kMove)
       values.at("nodes").fail("only sites can be moved");
+    if (node.kind() != NodeKind::kSite && event.is_of_the_turns())
+      values.at("nodes").fail("name the sites whose pages are accepted, or whose ledgers are adopted");
     if (event.is_an_apply() && node.index() < (node.kind() == NodeKind::kServer ? 2 : 1))
       values.at("nodes").fail("a pool begins with at least two servers, a site and an upper node");
   }
@@ -180,7 +182,8 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   event.end = length > 0 ? event.start + length : end_without_length(event, scenario);
 
   if (event.action == Action::kRestore || event.state == Event::State::kOld) need_any(written, {"age_s"});
-  if (forks(event.action) && scenario.simulation.ends != Simulation::Ends::kWitness)
+  if ((forks(event.action) || event.is_of_the_turns()) &&
+      scenario.simulation.ends != Simulation::Ends::kWitness)
     values.at("do").fail("this event can only be simulated, with `simulation.ends: witness`");
   if (event.is_an_apply() && scenario.simulation.ends == Simulation::Ends::kWitness)
     values.at("change").fail("a pool does not grow with `simulation.ends: witness`");

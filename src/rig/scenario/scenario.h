@@ -61,7 +61,7 @@ struct Event {
     kReplace
   };
   /// What an operator does to the pool map. A spare has been out from the start.
-  enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kSpare, kMove, kApply };
+  enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kSpare, kMove, kApply, kAccept, kAdopt };
   /// What a rebooted host finds in its state folder.
   enum class State : std::uint8_t { kEmpty, kOld };
   /// What becomes of a replaced host: it is stopped, it takes the address back, or it has it for a while.
@@ -104,6 +104,7 @@ struct Event {
   bool reaches_map = false;
 
   bool active_at(Nanos time) const { return start <= time && time < end; }
+  bool is_of_the_turns() const { return action == Action::kPool && change >= Change::kAccept; }
   bool is_an_apply() const { return action == Action::kPool && change == Change::kApply; }
   std::vector<NodeId> named_nodes() const;
 };

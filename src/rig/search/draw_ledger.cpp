@@ -10,14 +10,16 @@ using Action = Event::Action;
 using Then = Event::Then;
 
 constexpr std::uint64_t kMovesLabel = 0x6D6F7665;
+constexpr std::uint64_t kOperatorLabel = 0x6F706572;
 
 /// Tells stories, one after another or on top of each other, in which a node runs twice or goes back in time.
 class LedgerDraw : StoryDraw {
  public:
   using StoryDraw::StoryDraw;
 
-  void draw() {
+  void draw(bool has_operator) {
     at_ = between(millis(3), millis(25));
+    if (has_operator) operate();
     for (int left = dice_.pick({1, 1, 2, 2, 3}); left > 0; --left) {
       const Nanos began = at_;
       site_ = NodeId::site(dice_.below(settings_.sites));
@@ -61,11 +63,12 @@ class LedgerDraw : StoryDraw {
     partition.from = std::move(from);
     partition.one_way = dice_.chance(0.2);
   }
-  void change(Event::Change what, Nanos at, bool force = false) {
+  Event& change(Event::Change what, Nanos at, bool force = false) {
     Event& event = add(Action::kPool, {}, at, 0);
     event.change = what;
     event.nodes = {site_};
     event.force = force;
+    return event;
   }
   /// `stale` go on reaching the old host.
   Event& replace(NodeId node, std::vector<NodeId> stale, Nanos length) {
@@ -165,6 +168,58 @@ class LedgerDraw : StoryDraw {
     for (const NodeId node : side) replace(node, side, length).then = then;
     at_ += length;
   }
+  /// The other stories follow these, and meet whatever the operator's word has left behind.
+  void operate() {
+    site_ = NodeId::site(dice_.below(settings_.sites));
+    if (settings_.uppers > 1) upper_ = NodeId::upper(settings_.upper_of_site(site_.index()));
+    if (dice_.chance(0.6)) build_a_backlog();
+    using Self = LedgerDraw;
+    (this->*dice_.pick({&Self::accept_a_loss, &Self::adopt_for_nothing, &Self::remove_a_site_that_runs_on,
+                        &Self::remove_a_server_that_runs_on, &Self::add_a_dead_site_again}))();
+  }
+  void accept_a_loss() {
+    dice_.chance(0.7) ? lose_the_site() : restore_upper();
+    // A doubt pages after a second.
+    at_ += dice_.chance(0.6) ? between(millis(1000), millis(1200)) : outage();
+    for (int left = dice_.pick({1, 2}); left > 0; --left, at_ += downtime())
+      change(Event::Change::kAccept, at_);
+  }
+  void adopt_for_nothing() {
+    for (int left = dice_.pick({1, 2}); left > 0; --left, at_ += downtime())
+      change(Event::Change::kAdopt, at_);
+  }
+  /// With them, whatever they were told goes.
+  void strike_the_office(Nanos start) {
+    strike(upper_, start, outage());
+    for (const NodeId node : some_servers(dice_.pick({0.0, 1.0}))) strike(node, start + moment(), downtime());
+  }
+  void remove_a_site_that_runs_on() {
+    const Nanos length = between(millis(110), millis(250));
+    add(Action::kCutMap, {}, at_, length + outage()).nodes = {site_};
+    if (dice_.chance(0.5)) cut({site_}, {upper_}, at_, length + downtime());
+    if (dice_.chance(0.3)) add(Action::kCutMap, {}, at_, length).nodes = {server(), server()};
+    change(Event::Change::kRemove, at_ + moment(), true);
+    if (dice_.chance(0.5)) strike_the_office(between(at_, at_ + length));
+    at_ += length;
+    change(Event::Change::kAdd, at_);
+  }
+  void remove_a_server_that_runs_on() {
+    const NodeId node = server();
+    const Nanos length = between(millis(20), millis(250));
+    add(Action::kCutMap, {}, at_, length).nodes = {node};
+    change(Event::Change::kRemove, at_ + moment(), true).nodes = {node};
+    change(Event::Change::kAdd, at_ + length).nodes = {node};
+    at_ += downtime();
+  }
+  void add_a_dead_site_again() {
+    const Nanos length = between(millis(110), millis(200));
+    add(Action::kKill, site_, at_, length + downtime());
+    change(Event::Change::kRemove, at_ + moment(), true);
+    at_ += length;
+    change(Event::Change::kAdd, at_);
+    if (dice_.chance(0.6)) strike_the_office(at_);
+    at_ += downtime();
+  }
   void drain_site() {
     const Nanos start = at_;
     const bool force = dice_.chance(0.3);
@@ -205,7 +260,7 @@ Scenario draw_ledger(std::uint64_t seed, Dice& dice) {
   if (dice.chance(0.3)) scenario.traffic.user_stay = dice.span(millis(5), millis(100));
   // By the seed, so that the other schedules are drawn as they always were.
   if (mix(seed, kMovesLabel) % 3 == 0) s.sites = s.uppers = dice.pick({2, 2, 3});
-  LedgerDraw(scenario, dice).draw();
+  LedgerDraw(scenario, dice).draw(mix(seed, kOperatorLabel) % 4 == 0);
   if (s.uppers > 1) draw_moves(scenario, dice);
   std::ranges::stable_sort(scenario.events, {}, &Event::start);
   return scenario;

@@ -46,7 +46,7 @@ struct Coverage {
   std::uint64_t blocks_late = 0;
   std::uint64_t blocks_repeated = 0;
   std::uint64_t blocks_paged_for = 0;
-  std::uint64_t blocks_unseen = 0;  ///< lost with no page, where an assumption was broken
+  std::uint64_t blocks_unseen = 0;  ///< lost with no page
   std::uint64_t sites_moved = 0;
   std::uint64_t sites_taken_over = 0;
   std::uint64_t applies = 0;

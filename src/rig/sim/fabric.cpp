@@ -35,7 +35,7 @@ bool withholds(const Scenario& scenario, const Packet& packet) {
   const protocol::PlantedBug bug = scenario.settings.planted_bug;
   return (bug == kNoThirdCopy || bug == kTrustDeadLife || bug == kNoRepair || bug == kLeaveAtOnce) &&
          !fronthaul::for_each_message(packet.messages, [](std::uint8_t type, Bytes /*payload*/) {
-           return type != protocol::Recall::kType;
+           return type != protocol::Recall::kType && type != protocol::Secure::kType;
          });
 }
 

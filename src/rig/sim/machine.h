@@ -112,6 +112,7 @@ class Machine : public Actor, public Process, protected node::Host {
   node::Turns& turns() final { return world_.map.turns(); }
   node::FolderId folder_id() const final { return folder_; }
   std::uint64_t memory_id() const final { return world_.serial; }
+  std::atomic<std::uint64_t>* memory_age() final { return &memory_age_; }
   void log(bool /*is_trouble*/, const std::string& text) final { logged_.push_back(text); }
   node::Disk* disk() final { return &disk_; }
   void happen(Happening& happening) final;
@@ -126,6 +127,7 @@ class Machine : public Actor, public Process, protected node::Host {
   MutableBytes surviving_;
   ModelledDisk disk_;
   node::FolderId folder_ = mix(world_.scenario.seed, id_.raw() + (world_.serial << 16)) | 1;
+  std::atomic<std::uint64_t> memory_age_ = 0;
   std::vector<std::string> logged_;
   Socket socket_;
   std::uint64_t socket_drops_ = 0;

@@ -118,15 +118,24 @@ class Upper final : public node::Node, private upper::Application {
   void recovered(const Block& block, upper::Flags flags, const Entry& entry, Nanos now) override {
     add(entry, now, [this, name = name_of(block), flags] {
       record_.late.insert(name);
+      if (storage_.streams[{name.user, generation_of(name.seq)}].is_settled &&
+          !storage_.blocks.contains(name))
+        record_.after_settled_end.insert(name);
       keep(name, flags);
     });
   }
   void gap(const upper::Range& range, const Entry& entry, Nanos now) override {
+    record_.with_gaps.insert(static_cast<int>(entry.site));
+    given_up(range, entry, now);
+  }
+  void given_up(const upper::Range& range, const Entry& entry, Nanos now) override {
     add(entry, now, [this, range] { advance({range.user, range.seq}, range.next); });
   }
-  void end(const upper::User& user, bool /*is_settled*/, const Entry& entry, Nanos now) override {
-    add(entry, now, [this, user] {
-      if (std::exchange(storage_.streams[{user.place, user.generation}].has_ended, true))
+  void end(const upper::User& user, bool is_settled, const Entry& entry, Nanos now) override {
+    add(entry, now, [this, user, is_settled] {
+      Storage::Stream& stream = storage_.streams[{user.place, user.generation}];
+      stream.is_settled = is_settled;
+      if (std::exchange(stream.has_ended, true))
         record_.breach("ended a user twice", {user.place, first_seq(user.generation)});
     });
   }

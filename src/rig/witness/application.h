@@ -12,6 +12,7 @@ struct Storage {
   struct Stream {
     Seq count = 0;  ///< of the user's next block
     bool has_ended = false;
+    bool is_settled = false;
   };
 
   std::map<int, std::map<std::uint32_t, upper::Entry>> ledgers;  ///< by site and key

@@ -109,6 +109,7 @@ void Estate::watch(const sim::Packet& packet) {
 
 // The events of the network, and those that disturb the store and the disks, are read where they act.
 void Estate::begin(const Event& event) {
+  if (event.is_of_the_turns()) return give_word(event);
   if (event.action == Action::kPool) return map_.play(event);
   if (event.action == Action::kReplace) return replace(event);
   if (!event.node || event.action == Action::kFullDisk) return;
@@ -121,7 +122,6 @@ void Estate::begin(const Event& event) {
   if (event.action == Action::kReboot) victim.put_back({snapshots_[&event].folder});
   if (event.action == Action::kRestore) victim.put_back(snapshots_[&event]);
   snapshots_.erase(&event);
-  note_who_is_cut_off();
   at(event.end, [&victim] { victim.start(); });
 }
 
@@ -136,9 +136,7 @@ void Estate::replace(const Event& event) {
   address.holder = &fresh;
   address.hidden = &old;
   address.stale = event.nodes;
-  address.will_return = event.then != Event::Then::kStop;
   old.reaches_store = event.reaches_map;
-  note_who_is_cut_off();
   fresh.start();
   at(event.end, [this, &event] { end_replacement(event); });
 }
@@ -146,7 +144,6 @@ void Estate::replace(const Event& event) {
 void Estate::end_replacement(const Event& event) {
   Address& address = addresses_.at(event.node);
   address.stale.clear();
-  address.will_return = event.then == Event::Then::kVisit;
   if (event.then != Event::Then::kStop) {
     std::swap(address.holder, address.hidden);
     address.holder->reaches_store = true;
@@ -159,7 +156,6 @@ void Estate::end_replacement(const Event& event) {
   } else {
     std::exchange(address.hidden, nullptr)->destroy();
   }
-  note_who_is_cut_off();
 }
 
 void Estate::end_visit(Address& address, Nanos from) {
@@ -172,26 +168,7 @@ void Estate::end_visit(Address& address, Nanos from) {
     address.holder = std::exchange(address.hidden, nullptr);
     address.holder->reaches_store = true;
     address.holder->start();
-    note_who_is_cut_off();
   });
-}
-
-void Estate::note_who_is_cut_off() {
-  for (Host& one : hosts_) {
-    if (one.memory() == nullptr) continue;
-    const bool is_cut_off = std::ranges::any_of(addresses_, [&](const auto& entry) {
-      const Address& address = entry.second;
-      if (address.hidden == nullptr) return false;
-      for (int upper = 0; entry.first == one.id() && upper < scenario_.settings.uppers; ++upper) {
-        const bool may_have_it = storage_ || upper == scenario_.settings.upper_of_site(one.id().index());
-        if (may_have_it && address.reached_by(NodeId::upper(upper)) != &one) return true;
-      }
-      return entry.first.kind() == NodeKind::kServer &&
-             (address.will_return || address.reached_by(one.id()) == address.hidden);
-    });
-    Nanos& until = one.memory()->spell->cut_off_until;
-    until = is_cut_off ? kNever : std::min(until, now());
-  }
 }
 
 void Estate::operate() {
@@ -215,13 +192,34 @@ void Estate::adopt(NodeId upper) {
   });
 }
 
+void Estate::give_word(const Event& event) {
+  map_.edit_turns([&](membership::TurnBook& book) {
+    for (auto& [site, turn] : book.turns) {
+      if (std::ranges::count(event.nodes, NodeId::site(site)) == 0) continue;
+      if (event.change == Event::Change::kAdopt) {
+        turn.adopt(book.upper_of(site, scenario_.settings), ++adoptions_);
+      } else if (turn.pages != node::PageNames{}) {
+        turn.accept();
+        record_.accepted[site] = now();
+      }
+    }
+  });
+}
+
+bool Estate::has_page(int site) {
+  bool has = false;
+  map_.edit_turns([&](const membership::TurnBook& book) {
+    has = book.turns.contains(site) && book.turns.at(site).pages != node::PageNames{};
+  });
+  return has;
+}
+
 void Estate::revive(Host& host) {
   const NodeId node = host.id();
   const Address& address = addresses_.at(node);
   if (host.is_alive() || address.holder != &host || address.is_visited) return;
   if (node.kind() != NodeKind::kUpper) {
     host.put_back({{.spool = sim::ModelledDisk::Files{}, .folder = random_() | 1}});
-    note_who_is_cut_off();
   } else if (host.counter(node::Counter::ledgers_stale) > 0) {
     adopt(node);
   }

@@ -20,6 +20,8 @@ class Estate final : private sim::Actor {
   /// Whether any node still has two hosts.
   bool has_twins() const;
   bool is_in_service(NodeId node) const;
+  /// As the map's store shows the operator.
+  bool has_page(int site);
   /// The one that has the node's address.
   Host& host(NodeId node) { return *addresses_.at(node).holder; }
   const std::deque<Host>& hosts() const { return hosts_; }
@@ -37,7 +39,6 @@ class Estate final : private sim::Actor {
     Estate& estate;
     Host* holder = nullptr;
     Host* hidden = nullptr;     ///< it runs on, without the address
-    bool will_return = false;   ///< the hidden host, so that the holder is a replaced one in its turn
     bool is_visited = false;    ///< the holder is the old host, and the new one is hidden
     std::vector<NodeId> stale;  ///< those that reach that one instead
   };
@@ -52,9 +53,9 @@ class Estate final : private sim::Actor {
   /// The hidden host has the address for a while, and a site for longer if it has learnt that it must hand
   /// over.
   void end_visit(Address& address, Nanos from);
-  void note_who_is_cut_off();
   void operate();
   void adopt(NodeId upper);
+  void give_word(const Event& event);
   void revive(Host& host);
 
   const Scenario& scenario_;

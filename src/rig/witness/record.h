@@ -28,16 +28,12 @@ struct Name {
 /// One site's memory, from when it is made or put back until it is lost.
 struct Spell {
   bool is_lost = false;  ///< with the third copies in it
-  /// Until when it, or a server that it can reach, had a rival that the upper node takes for it. kNever while
-  /// it has.
-  Nanos cut_off_until = kLongAgo;
 };
 
 struct Ack {
   RunId run = 0;
   Nanos at = 0;
   std::shared_ptr<const Spell> spell;
-  bool was_cut_off = false;
 };
 
 struct Breach {
@@ -52,11 +48,14 @@ struct Record {
   std::multimap<Name, Ack> acked;
   std::set<Name> synced;  ///< by any application, even if it was restored since
   std::set<std::tuple<RunId, UserId, Seq>> confirmed;
-  std::map<Boot, RunId> runs;   ///< of each start of a site, by its latest plan
-  std::vector<Nanos> last_ack;  ///< by site
+  std::map<Boot, RunId> runs;     ///< of each start of a site, by its latest plan
+  std::vector<Nanos> last_ack;    ///< by site
+  std::map<int, Nanos> accepted;  ///< by site: when the operator last saw a page, and accepted it
+  std::set<int> with_gaps;        ///< the sites
   bool has_traffic = true;
 
   std::set<Name> late;
+  std::set<Name> after_settled_end;
   std::set<Name> repeated;
   std::uint64_t in_doubt = 0;
   std::vector<Breach> breaches;

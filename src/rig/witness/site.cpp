@@ -99,8 +99,8 @@ class Phones final : public fapi::Site, public Devices {
     if (block == nullptr) return;
     block->is_on_air = false;
     if (status == fapi::TbCrcStatus::kPass) {
-      record_.acked.emplace(name_of(pdu.ue, *block), Ack{record_.runs[boot_], slot_start(slot), memory_.spell,
-                                                         slot_end(slot) < memory_.spell->cut_off_until});
+      record_.acked.emplace(name_of(pdu.ue, *block),
+                            Ack{record_.runs[boot_], slot_start(slot), memory_.spell});
       record_.last_ack[site_] = slot_start(slot);
       return drop(pdu);
     }

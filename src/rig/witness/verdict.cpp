@@ -110,38 +110,43 @@ class Judge {
   bool is_missing(const Name& block) {
     return !estate_.host(upper_of(block)).storage()->blocks.contains(block);
   }
-  /// Any node may have the site, if they share their storage.
-  bool pages(NodeId upper) {
-    for (int other = 0; other < settings_.uppers && shares_storage_in(scenario_); ++other) {
-      if (pages_itself(NodeId::upper(other))) return true;
+  /// By site, so that one's page hides no other's loss.
+  std::vector<bool> pages() {
+    std::vector<bool> all(settings_.sites);
+    for (const Host& host : estate_.hosts()) {
+      const auto is_up = [&](Counter gauge) { return host.is_alive() && host.counter(gauge) > 0; };
+      const bool stands =
+          is_up(Counter::runs_in_doubt) || is_up(Counter::missing_blocks) || is_up(Counter::ledgers_behind);
+      for (int site = 0; site < settings_.sites; ++site) {
+        if ((stands && estate_.has_page(site)) ||
+            (host.counter(Counter::lost_blocks) > 0 && record_.with_gaps.contains(site)))
+          all[site] = true;
+      }
     }
-    return pages_itself(upper);
+    return all;
   }
-  bool pages_itself(NodeId upper) {
-    const auto is_up = [&](Counter gauge) { return estate_.host(upper).counter(gauge) > 0; };
-    return is_up(Counter::runs_in_doubt) || is_up(Counter::missing_blocks) ||
-           is_up(Counter::ledgers_behind) || std::ranges::any_of(estate_.hosts(), [&](const Host& host) {
-             return host.id() == upper && host.counter(Counter::lost_blocks) > 0;
-           });
-  }
-  /// The cases that docs/guarantees.md names, in which no pool could know of a loss.
-  bool may_go_unseen(const Ack& ack) const {
-    const bool was_sealed = has(Action::kPool, NodeKind::kSite);
-    return ack.was_cut_off || (was_sealed && goes_back(NodeKind::kSite)) ||
-           (goes_back(NodeKind::kUpper) && has(Action::kCutMap, NodeKind::kUpper));
+  std::vector<Name> lost_in_silence() {
+    const std::vector<bool> is_paged = pages();
+    std::vector<Name> blocks;
+    for (const auto& [block, ack] : record_.acked) {
+      const int site = settings_.site_of_user(block.user);
+      const bool was_paged = record_.accepted.contains(site) && ack.at < record_.accepted.at(site);
+      if (!is_paged[site] && !was_paged && is_missing(block)) blocks.push_back(block);
+    }
+    return blocks;
   }
   Found find_silence() {
-    for (const auto& [block, ack] : record_.acked) {
-      if (is_missing(block) && !pages(upper_of(block)) && !may_go_unseen(ack))
-        return Breach{"lost a block in silence", block.text()};
-    }
-    return {};
+    const std::vector<Name> blocks = lost_in_silence();
+    return blocks.empty() ? Found{} : Breach{"lost a block in silence", blocks.front().text()};
   }
 
   /// The flags are for what nobody can help, and so must not be seen otherwise.
   void judge_flags() {
     if (!record_.repeated.empty() && !goes_back(NodeKind::kSite))
       record_.breach("repeated a block though no site went back", *record_.repeated.begin());
+    for (const Name& block : record_.after_settled_end) {
+      if (record_.acked.contains(block)) record_.breach("handed over a block after a settled end", block);
+    }
     Nanos cut = 0;
     for (const Event& event : scenario_.events)
       cut += event.action == Action::kPartition ? event.end - event.start : 0;
@@ -163,11 +168,8 @@ class Judge {
                     .repeated = record_.repeated.size(),
                     .adoptions = estate_.adoptions(),
                     .map_changes = static_cast<std::uint64_t>(estate_.map_changes())};
-    for (const auto& [block, ack] : record_.acked) {
-      if (!is_missing(block)) continue;
-      ++verdict.lost;
-      verdict.unseen += pages(upper_of(block)) ? 0 : 1;
-    }
+    for (const auto& [block, ack] : record_.acked) verdict.lost += is_missing(block) ? 1 : 0;
+    verdict.unseen = lost_in_silence().size();
     for (const Host& host : estate_.hosts()) {
       verdict.sites_moved += host.counter(Counter::sites_moved_in);
       verdict.sites_taken_over += host.counter(Counter::sites_taken_over);

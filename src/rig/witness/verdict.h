@@ -17,7 +17,7 @@ struct Verdict {
   std::uint64_t late = 0;
   std::uint64_t repeated = 0;
   std::uint64_t lost = 0;    ///< acknowledged, and not with the application at the end
-  std::uint64_t unseen = 0;  ///< of those, with no page, where the design says that there need be none
+  std::uint64_t unseen = 0;  ///< of those, with no page, which is a breach
   std::uint64_t adoptions = 0;
   std::uint64_t map_changes = 0;
   std::uint64_t sites_moved = 0;

@@ -134,12 +134,13 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
   // With one server left nothing can be acknowledged, so nothing is worth sending.
   const bool has_partner = parts_.peers.can_hold(slot.partner);
   const bool is_alone = !has_partner && !parts_.peers.holder_for(slot.site->index, {}, {});
+  const bool has_warrant = parts_.sites.warrants().admits(slot.site->index, slot.run);
   const bool may_offer = shares_ && slot.is_owner && has_partner;
   requests_.clear();
   for (Attempt& attempt : slot.attempts) {
     if (attempt.admission.state != State::kOpen) continue;
-    if (is_alone || !store_.has_room(attempt.id(), attempt.entry.above_mark)) {
-      refuse(slot, attempt, is_alone ? Cause::kAlone : Cause::kMemory);
+    if (!has_warrant || is_alone || !store_.has_room(attempt.id(), attempt.entry.above_mark)) {
+      refuse(slot, attempt, !has_warrant ? Cause::kWarrant : is_alone ? Cause::kAlone : Cause::kMemory);
       continue;
     }
     // A block that is decoded in parts stays where its progress is. So does one that has waited as long as

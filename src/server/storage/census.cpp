@@ -11,6 +11,15 @@ constexpr std::size_t kMostEntries = 2048;
 
 }  // namespace
 
+bool CensusTaker::on_warrant(NodeId upper, const protocol::Warrant& warrant) {
+  if (warrant.site >= context_.settings.sites) return context_.may_be_behind();
+  if (context_.settings.shard_of_site(warrant.site) != context_.shard) return false;
+  if (relayer_.tenures().of(warrant.site).upper == upper.index())
+    to(upper).add(protocol::Warrant{warrant.site,
+                                    sites_.warrants().on_upper(warrant.site, warrant.number, warrant.map)});
+  return true;
+}
+
 bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
   const protocol::Settings& settings = context_.settings;
   const auto places = static_cast<std::uint32_t>(settings.users_per_site());
@@ -22,9 +31,15 @@ bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
     relayer_.correct(upper, census.site);
     return true;
   }
+  sites_.warrants().raise(census.site, census.warrant);
   const HeldBlocks& blocks = store_.blocks();
   Holding holding{census.site, census.round, census.first,
                   blocks.has_served(census.site) ? census.first : places, store_.has_unread_spool()};
+  holding.folder = context_.host.folder_id();
+  holding.is_paired = census.is_of_pairs && census.map >= context_.host.known_map().version() &&
+                      store_.has_partners_for(census.site);
+  const Site* site = sites_.known(census.site);
+  holding.hears_site = site != nullptr && site->heard > slot_at(context_.now - Holding::kJustHeard);
   entries_.clear();
   for (; holding.next < places && entries_.size() < Holding::kEnough; ++holding.next) {
     const UserId user = census.site * places + holding.next;
@@ -39,8 +54,7 @@ bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
     });
   }
   holding.length = static_cast<std::uint16_t>(entries_.size() * wire_size<Held>());
-  if (answers_.to() != upper) answers_.readdress(upper);
-  WireWriter out = answers_.add(holding, holding.length);
+  WireWriter out = to(upper).add(holding, holding.length);
   for (const Held& held : entries_) out.put(held);
   return true;
 }

@@ -9,18 +9,29 @@ namespace ranpool::server {
 /// that it has never served costs nothing, and a backlog costs one entry for each user.
 class CensusTaker {
  public:
-  CensusTaker(protocol::Context& context, const Store& store, Relayer& relayer)
-      : context_(context), store_(store), relayer_(relayer), answers_(context, NodeId::upper(0)) {}
+  CensusTaker(protocol::Context& context, Store& store, Relayer& relayer, Sites& sites)
+      : context_(context),
+        store_(store),
+        relayer_(relayer),
+        sites_(sites),
+        answers_(context, NodeId::upper(0)) {}
 
-  /// Whether the message was good.
+  /// These return whether the message was good.
+  bool on_warrant(NodeId upper, const protocol::Warrant& warrant);
   bool on_census(NodeId upper, const protocol::Census& census);
   /// After a datagram, so that the answers for all of its sites share one.
   void flush() { answers_.flush(); }
 
  private:
+  protocol::Outbox& to(NodeId upper) {
+    if (answers_.to() != upper) answers_.readdress(upper);
+    return answers_;
+  }
+
   protocol::Context& context_;
-  const Store& store_;
+  Store& store_;
   Relayer& relayer_;
+  Sites& sites_;
   std::vector<protocol::Held> entries_;
   protocol::Outbox answers_;
 };

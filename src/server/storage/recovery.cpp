@@ -42,6 +42,12 @@ bool Recovery::on_site_datagram(const node::Datagram& datagram) {
         return is_its(recall.block);
       });
     }
+    if (type == Secure::kType) {
+      return for_each_entry<Secure>(payload, [&](const Secure& secure) {
+        if (is_its(secure.block)) on_secure(*site, secure);
+        return is_its(secure.block);
+      });
+    }
     if (type == RecordBytes::kType)
       return for_each_entry<RecordBytes>(payload,
                                          [&](const RecordBytes& asked) { site->record_bytes = asked.bytes; });
@@ -50,6 +56,19 @@ bool Recovery::on_site_datagram(const node::Datagram& datagram) {
              return is_its(part.block) && on_part(*site, part, bytes);
            });
   });
+}
+
+bool Recovery::tell_if_held(Site& site, const CopyId& id) {
+  const HeldBlock* held = store_.find(id);
+  if (held == nullptr) return false;
+  sites_.to(site).add(Secured{id, held->copy == HeldBlock::Copy::kPaired ? held->partner : NodeId()});
+  return true;
+}
+
+void Recovery::on_secure(Site& site, const Secure& secure) {
+  // As a block above its mark, so that it leaves room for those that the upper node waits for.
+  if (!tell_if_held(site, secure.block) && store_.has_room(secure.block, 1))
+    on_recall(site, {secure.block, secure.failures});
 }
 
 void Recovery::on_recall(Site& site, const Recall& recall) {
@@ -134,6 +153,7 @@ void Recovery::hold(const RedecodeJob& job, const Wanted& wanted) {
   const AttemptId attempt{job.attempts.front().pusch.slot, static_cast<std::uint16_t>(wanted.site->index)};
   store_.on_recovered({.block = job.id, .attempt = attempt, .origin = wanted.origin}, job.block());
   context_.count(node::Counter::redecoded_blocks);
+  tell_if_held(*wanted.site, job.id);
 }
 
 void Recovery::submit(Arena::Ptr<RedecodeJob> job) {

@@ -39,6 +39,9 @@ class Recovery {
   };
   using Queue = protocol::List<Wanted, &Wanted::hook>;
 
+  void on_secure(Site& site, const protocol::Secure& secure);
+  /// Returns whether it holds the block.
+  bool tell_if_held(Site& site, const protocol::CopyId& id);
   void on_recall(Site& site, const protocol::Recall& recall);
   bool on_part(Site& site, const protocol::RecordPart& part, Bytes bytes);
   bool has_room(const Site& site) const;

@@ -1,7 +1,5 @@
 #include "server/storage/relayer.h"
 
-#include "protocol/ledger_messages.h"
-
 namespace ranpool::server {
 namespace {
 
@@ -187,12 +185,13 @@ void Relayer::speak_of_blocks(Upper& upper) {
 }
 
 void Relayer::tell_handed_on() {
+  if (!handed_on_) handed_on_ = {context_.host.known_map().members().of(context_.self).called, context_.now};
   for (Upper& upper : uppers_) {
     if (context_.now < upper.told_handed_on + kGreetEvery) continue;
     upper.told_handed_on = context_.now;
     // If it is called back, it takes that back at once.
     upper.greeted = kLongAgo;
-    upper.outbox.add(protocol::HandedOn{context_.boot});
+    upper.outbox.add(*handed_on_);
     flush(upper);
   }
 }
@@ -203,6 +202,7 @@ Nanos Relayer::relay_remaining() {
 }
 
 Nanos Relayer::on_time(bool has_spare_time) {
+  handed_on_.reset();
   for_each_upper(has_spare_time, [&](Upper& upper) {
     if (context_.now >= upper.greeted + upper.greet_gap) {
       upper.outbox.add(protocol::Hello{true});

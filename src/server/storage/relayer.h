@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "protocol/ledger_messages.h"
 #include "protocol/outbox.h"
 #include "server/admission/allowance.h"
 #include "server/storage/held_block.h"
@@ -87,6 +88,7 @@ class Relayer {
   void for_each_upper(bool has_spare_time, Speak speak);
 
   protocol::Context& context_;
+  std::optional<protocol::HandedOn> handed_on_;
   Tenures tenures_{context_.settings};
   std::deque<Upper> uppers_;
   Allowance allowance_;

@@ -2,6 +2,7 @@
 
 #include "history/digest.h"
 #include "protocol/block_check.h"
+#include "protocol/ledger_messages.h"
 
 namespace ranpool::server {
 namespace {
@@ -42,6 +43,18 @@ bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
          protocol::is_plausible(copy.attempt.slot) &&
          (protocol::block_check_passes(id.user, id.seq, bytes) ||
           context_.planted(PlantedBug::kSkipBlockCheck));
+}
+
+bool Store::has_partners_for(int site) {
+  peers_.look();
+  bool has = true;
+  blocks_.for_each_of(site, [&](const HeldBlock& block) {
+    // One that is still on its way to an ACK is from after any restart that the question is about.
+    if (!has || pairing_.is_fresh(block.attempt)) return;
+    has = pairing_.is_paired(block) && peers_.is_in_service(block.partner) &&
+          context_.now < peers_.heard(block.partner) + protocol::Holding::kJustHeard;
+  });
+  return has;
 }
 
 HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
@@ -116,20 +129,23 @@ Nanos Store::catch_up() {
   return context_.now + context_.timing.heartbeat;
 }
 
-void Store::acknowledge(HeldBlock& block) {
+void Store::acknowledge(HeldBlock& block, Warrants::Number least) {
   RANPOOL_INVARIANT(context_, "an ACK needs holders in two failure domains",
                     pairing_.is_paired(block) && context_.settings.apart(context_.self, block.partner));
+  block.ack = HeldBlock::Ack::kSent;
+  if (!sites_.warrants().admits(block.attempt.site, block.id.run, least)) return;
   context_.host.history().record(
       history::Acknowledge{block.attempt.slot, block.id.user, block.id.seq, block.heard_from});
-  block.ack = HeldBlock::Ack::kSent;
   if (pairing_.is_fresh(block.attempt))
     sites_.to(*sites_.find(block.attempt.site), slot_start(block.attempt.slot) + context_.timing.verdicts)
         .add(protocol::Verdict{block.attempt, block.id, true, block.partner});
 }
 
 Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
+  // Its copy would have another server acknowledge it.
+  if (!sites_.warrants().admits(passed.copy.attempt.site, passed.copy.block.run)) return Held::kNot;
   HeldBlock* block = hold(passed.copy, bytes, digest, passed.copy.at_mark);
-  if (block == nullptr) return Held::kNoMemory;
+  if (block == nullptr) return Held::kNot;
   if (context_.planted(PlantedBug::kAckBeforeCopy) && !pairing_.is_paired(*block)) {
     block->partner = passed.partner;
     acknowledge(*block);
@@ -156,16 +172,24 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (context_.settings.apart(context_.self, from)) block->heard_from = from;
   if (pairing_.pair(*block, from)) acknowledge(*block);
   relayer_.relay(*block);
-  peers_.to(from, context_.now + context_.timing.heartbeat).add(protocol::Receipt{copy.block});
+  protocol::Outbox& answer = peers_.to(from, context_.now + context_.timing.heartbeat);
+  // A spare holder has seen no plan, so it leaves the comparison to the sender.
+  if (sites_.warrants().admits(copy.attempt.site, copy.block.run)) {
+    answer.add(protocol::Receipt{copy.block});
+  } else {
+    answer.add(
+        protocol::GuardedReceipt{copy.block, sites_.warrants().least(copy.attempt.site, copy.block.run)});
+  }
   return true;
 }
 
-void Store::on_receipt(NodeId from, const protocol::CopyId& id) {
+void Store::on_receipt(NodeId from, const protocol::CopyId& id, Warrants::Number least) {
   HeldBlock* block = blocks_.find(id);
   if (block != nullptr && context_.settings.apart(context_.self, from)) block->heard_from = from;
   pairing_.on_receipt();
   if (block == nullptr || pairing_.is_paired(*block) || !pairing_.pair(*block, from)) return;
-  if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
+  if (block->ack == HeldBlock::Ack::kOnReceipt || (least != 0 && block->ack == HeldBlock::Ack::kByPartner))
+    acknowledge(*block, least);
 }
 
 // These blocks have left the cache. Each pass asks for what the next one reads, so the waits overlap.

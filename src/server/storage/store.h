@@ -27,6 +27,8 @@ class Store {
   const HeldBlocks& blocks() const { return blocks_; }
   /// Its disk may have more blocks than it holds.
   bool has_unread_spool() const { return spool_.is_unread(); }
+  /// As Holding::is_paired.
+  bool has_partners_for(int site);
   /// Whether there is memory to admit the block. `above_mark` is as in its PlanEntry.
   bool has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
     return quota_.has_room(id, above_mark, blocks_);
@@ -38,7 +40,7 @@ class Store {
     bool site_hears_partner = true;
     bool partner_is_late = false;  ///< with this very block, so a spare would answer sooner
   };
-  enum class Held : std::uint8_t { kNoMemory, kPartnerUnaware, kCopiedToPartner };
+  enum class Held : std::uint8_t { kNot, kPartnerUnaware, kCopiedToPartner };
   /// An attempt passed here. `bytes` may be empty if the block is held already.
   Held on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest);
   /// The block was acknowledged long ago, and has been decoded again.
@@ -46,7 +48,8 @@ class Store {
 
   /// Whether the message was good.
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
-  void on_receipt(NodeId from, const protocol::CopyId& id);
+  /// `least` is as in protocol::GuardedReceipt.
+  void on_receipt(NodeId from, const protocol::CopyId& id, Warrants::Number least = 0);
   /// Confirm entries. Returns whether they were good.
   bool on_confirms(Boot upper, Bytes payload);
   bool on_tenure(NodeId from, const protocol::Tenure& tenure);
@@ -63,7 +66,7 @@ class Store {
   /// `is_awaited` is as in Quota::fits.
   HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
   void forget(HeldBlock& block, Boot upper, std::uint64_t call);
-  void acknowledge(HeldBlock& block);
+  void acknowledge(HeldBlock& block, Warrants::Number least = 0);
 
   protocol::Context& context_;
   Peers& peers_;

@@ -188,7 +188,7 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
       !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};
   const Store::Held held = store_.on_passed(passed, block, digest);
   // With no result here, the partner covers for it.
-  if (held == Store::Held::kNoMemory) return drop_work(attempt);
+  if (held == Store::Held::kNot) return drop_work(attempt);
   if (held == Store::Held::kPartnerUnaware) parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
   resolve(attempt, true);
 }

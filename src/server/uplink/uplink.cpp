@@ -75,6 +75,10 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
           origin = {header.run};
           return true;
         });
+      case protocol::Warrant::kType:
+        return for_each_entry<protocol::Warrant>(payload, [&](const protocol::Warrant& warrant) {
+          if (slot != nullptr) parts_.sites.warrants().on_plan(site->index, slot->run, warrant);
+        });
       case protocol::Measure::kType:
         return for_each_entry<protocol::Measure>(payload, [&](const protocol::Measure& measure) {
           if (slot != nullptr) slot->is_measured = measure.is_wanted;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "node/known_map.h"
+#include "protocol/messages.h"
+
+/// The messages that keep ACKs from a site whose ledger no longer answers for it, as one that was removed or
+/// replaced. The rules of messages.h hold for them too.
+namespace ranpool::protocol {
+
+/// The ledger gives a site a higher number with each Recorded, which the site keeps through its crashes. It
+/// withdraws that number by going on to the next, an odd one. A server lets no ACK rest on it for a site
+/// whose number is below the highest that it knows.
+///
+/// Site, after a PlanHeader: its own, if that is not 0 or it is leaving. Upper node: the ledger's. Server, in
+/// answer to that: the highest that it knows.
+struct Warrant {
+  static constexpr std::uint8_t kType = 145;
+  using Number = std::uint32_t;
+  static constexpr bool is_held(Number number) { return number % 2 == 0; }
+  std::uint16_t site = 0;
+  Number number = 0;
+  node::MapVersion map = 0;  ///< the sender's, unless that is a server
+  constexpr auto fields() { return std::tie(site, number, map); }
+};
+
+/// Server, in place of a Receipt: it holds the block, but an ACK needs at least this warrant.
+struct GuardedReceipt {
+  static constexpr std::uint8_t kType = 146;
+  CopyId block;
+  Warrant::Number least = 0;
+  constexpr auto fields() { return std::tie(block, least); }
+};
+
+/// Upper node, to a run whose warrant it has withdrawn.
+struct Withdrawn {
+  static constexpr std::uint8_t kType = 147;
+  enum class Cause : std::uint8_t {
+    kStale,    ///< its next run will get a new one
+    kRemoved,  ///< not before it is added again, so it is to hand over first
+    kRetired,  ///< another folder has its place
+  };
+  Cause cause = Cause::kStale;
+  constexpr auto fields() { return std::tie(cause); }
+};
+
+}  // namespace ranpool::protocol

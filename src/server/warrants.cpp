@@ -1,0 +1,34 @@
+#include "server/warrants.h"
+
+namespace ranpool::server {
+
+void Warrants::grow() {
+  sites_.resize(context_.settings.sites);
+  map_changes_ = UINT64_MAX;
+  follow_map();
+}
+
+void Warrants::follow_map() {
+  const node::KnownMap& known = context_.host.known_map();
+  if (const std::uint64_t changes = known.changes(); std::exchange(map_changes_, changes) == changes) return;
+  const node::Members members = known.members();
+  const std::optional<node::KnownMap::Warrants> stored = known.warrants();
+  has_read_store_ = stored.has_value();
+  for (int index = 0; index < std::ssize(sites_); ++index) {
+    OfSite& site = sites_[index];
+    // A spare has had no users, and may have joined by a map that this server has yet to read.
+    const node::Members::Term term = members.of(NodeId::site(index));
+    site.removed_in = term.is_out ? term.since : 0;
+    if (stored && stored->contains(index)) raise(index, stored->at(index));
+  }
+}
+
+Warrants::Number Warrants::on_upper(int site, Number number, node::MapVersion map) {
+  OfSite& its = sites_[site];
+  its.is_told = true;
+  raise(site, number);
+  if (number == its.least && protocol::Warrant::is_held(number)) its.held_in = std::max(its.held_in, map);
+  return its.least;
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/context.h"
+#include "protocol/warrant_messages.h"
+
+namespace ranpool::server {
+
+/// Which runs of each site an ACK may rest on this server for. See protocol::Warrant.
+class Warrants {
+ public:
+  using Number = protocol::Warrant::Number;
+
+  explicit Warrants(protocol::Context& context) : context_(context) { grow(); }
+  void grow();
+  /// Once a slot.
+  void follow_map();
+
+  /// The word of the site's upper node, which has that version of the map. Returns the highest that is known
+  /// now.
+  Number on_upper(int site, Number number, node::MapVersion map);
+  void raise(int site, Number number) { sites_[site].least = std::max(sites_[site].least, number); }
+  void on_plan(int site, RunId run, const protocol::Warrant& warrant) {
+    sites_[site].run = run;
+    sites_[site].shown = warrant;
+  }
+
+  /// Whether the store or the upper node has told this life. An earlier one may have promised to refuse it.
+  bool knows(int site) const { return has_read_store_ || sites_[site].is_told; }
+  /// What the run needs. None has the highest number.
+  Number least(int site, RunId run) const {
+    const OfSite& its = sites_[site];
+    // This server's map may be old. And a site that knows of its removal only finishes its open blocks, for
+    // which its upper node waits.
+    const bool is_out = its.removed_in > shown(site, run).map && its.removed_in >= its.held_in;
+    return is_out || !knows(site) ? ~Number{0} : its.least;
+  }
+  /// `needed` is the other holder's `least`.
+  bool admits(int site, RunId run, Number needed = 0) const {
+    return shown(site, run).number >= std::max(least(site, run), needed);
+  }
+
+ private:
+  struct OfSite {
+    RunId run = 0;  ///< the last to have shown one
+    protocol::Warrant shown;
+    Number least = 0;
+    node::MapVersion removed_in = 0;
+    node::MapVersion held_in = 0;  ///< the latest under which its upper node let it serve
+    bool is_told = false;
+  };
+
+  protocol::Warrant shown(int site, RunId run) const {
+    return sites_[site].run == run ? sites_[site].shown : protocol::Warrant{};
+  }
+
+  protocol::Context& context_;
+  std::vector<OfSite> sites_;
+  std::uint64_t map_changes_ = 0;
+  bool has_read_store_ = false;
+};
+
+}  // namespace ranpool::server

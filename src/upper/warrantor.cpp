@@ -1,0 +1,47 @@
+#include "upper/warrantor.h"
+
+namespace ranpool::upper {
+namespace {
+
+constexpr Slot kRepeatSlots = 16;
+constexpr Slot kSilentServer = slot_at(millis(100));
+
+}  // namespace
+
+void Warrantor::set(Number next) {
+  Head head = ledger_.head();
+  if (std::exchange(head.warrant, next) == next) return;
+  ledger_.set_head(head);
+  turn_.renew();
+  is_stored_ = false;
+}
+
+void Warrantor::on_answer(const node::Envelope& server, Number known) {
+  // The ledger and the store have both gone back, and some other host may have that one.
+  if (known > number()) set(known | 1);
+  if (known == news_.first && server.from.index() < std::ssize(told_))
+    told_[server.from.index()] = Boots::tag_of(server);
+}
+
+void Warrantor::tick() {
+  is_stored_ |= !turn_.is_taking();
+  if (std::exchange(changes_, boots_.changes()) == boots_.changes() && news_.first == number() &&
+      boots_.now() < due_)
+    return;
+  const int site = ledger_.site();
+  // Sites take turns.
+  due_ = boots_.now() + 2 * kRepeatSlots - (boots_.now() + site) % kRepeatSlots;
+  const std::pair news(number(), boots_.members().of(NodeId::site(site)).since);
+  if (std::exchange(news_, news) != news) told_.clear();
+  told_.resize(boots_.servers());
+  for (int server = 0; server < boots_.servers(); ++server) {
+    // One that is idle, and has restarted with no store, is thus left to serve nobody.
+    if (boots_.is_idle(server) || told_[server] == boots_.of(server) ||
+        boots_.silence_of(server) > kSilentServer)
+      continue;
+    servers_.to(NodeId::server(server), site)
+        .add(protocol::Warrant{static_cast<std::uint16_t>(site), number(), boots_.members().version});
+  }
+}
+
+}  // namespace ranpool::upper

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "protocol/warrant_messages.h"
+#include "upper/boots.h"
+#include "upper/server_links.h"
+#include "upper/turn_taker.h"
+
+namespace ranpool::upper {
+
+/// Keeps a site's protocol::Warrant in its ledger, and tells each boot of each server. The store gets it with
+/// the turn, for a server that starts while this node is away.
+class Warrantor {
+ public:
+  using Number = protocol::Warrant::Number;
+
+  /// The arguments outlive it.
+  Warrantor(Ledger& ledger, TurnTaker& turn, const Boots& boots, ServerLinks& servers)
+      : ledger_(ledger), turn_(turn), boots_(boots), servers_(servers) {}
+
+  Number number() const { return ledger_.head().warrant; }
+  /// By the present run.
+  bool is_held() const { return protocol::Warrant::is_held(number()); }
+  bool is_stored() const { return is_stored_; }
+  void withdraw() { set(number() | 1); }
+  void issue() { set((number() | 1) + 1); }
+
+  void on_answer(const node::Envelope& server, Number known);
+  /// Once a slot.
+  void tick();
+
+ private:
+  void set(Number next);
+
+  Ledger& ledger_;
+  TurnTaker& turn_;
+  const Boots& boots_;
+  ServerLinks& servers_;
+  std::pair<Number, node::MapVersion> news_;  ///< the warrant, and when the site was last added or removed
+  std::vector<BootTag> told_;                 ///< by server: the boot that knows that
+  std::uint64_t changes_ = 0;
+  Slot due_ = 0;
+  bool is_stored_ = true;
+};
+
+}  // namespace ranpool::upper

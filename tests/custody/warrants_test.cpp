@@ -1,0 +1,145 @@
+// A site that was removed or replaced runs on.
+#include "custody/whole_pool.h"
+
+namespace ranpool::custody {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAreArray;
+
+constexpr NodeId kOwner = NodeId::server(0);
+constexpr NodeId kStandby = NodeId::server(1);
+constexpr NodeId kThird = NodeId::server(2);
+
+class Warrants : public WholePool {
+ protected:
+  Warrants() {
+    stage.logging = false;
+    send(1);
+  }
+
+  bool gets_an_ack() {
+    const std::size_t before = cell.ended.size();
+    for (int left = 10; left > 0; --left) {
+      cell.add(slot_at(stage.now()) + 4, kUser, cell.mark(kUser));
+      stage.run_for(millis(5));
+    }
+    return std::ranges::any_of(std::span(cell.ended).subspan(before),
+                               [](const auto& one) { return one.outcome.end == history::End::kAcked; });
+  }
+  void cut(std::vector<std::pair<NodeId, NodeId>> links) {
+    stage.passes = [links = std::move(links)](const fake::Packet& packet, NodeId to) {
+      const NodeId from = packet.envelope.from;
+      return std::ranges::count(links, std::pair(from, to)) +
+                 std::ranges::count(links, std::pair(to, from)) ==
+             0;
+    };
+  }
+  void remove_site() {
+    show_map(kUpper, removed);
+    stage.run_for(millis(250));
+    ASSERT_THAT(application.ends, testing::IsSupersetOf(all_ends()));
+  }
+
+  const node::Members removed{1, {{kSite, {true, 1}}}};
+  const node::Members added{2, {{kSite, {false, 2}}}};
+};
+
+TEST_F(Warrants, ARemovedSiteThatHearsOnlyServersGetsNoAck) {
+  cut({{kSite, kUpper}});
+  remove_site();
+  EXPECT_FALSE(gets_an_ack());
+  stage.start_servers();
+  stage.run_for(millis(10));
+  EXPECT_FALSE(gets_an_ack());
+  EXPECT_THAT(late(), IsEmpty());
+}
+
+TEST_F(Warrants, NorFromServersThatKnowItOnlyByTheMap) {
+  stage.kill(kUpper);
+  for (const NodeId server : {kOwner, kStandby, kThird}) show_map(server, removed);
+  EXPECT_FALSE(gets_an_ack());
+}
+
+TEST_F(Warrants, NorFromOneThatKnowsNothingAndCopiesToASpareHolder) {
+  cut({{kSite, kUpper}, {kOwner, kUpper}, {kSite, kStandby}, {kSite, kThird}});
+  remove_site();
+  EXPECT_FALSE(gets_an_ack());
+}
+
+TEST_F(Warrants, OneThatHasNoMapLosesItsUsersAndWaitsUntilItIsAdded) {
+  for (const NodeId server : {kOwner, kStandby, kThird}) show_map(server, removed);
+  remove_site();
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
+  // The servers miss this one.
+  show_map(kUpper, added);
+  stage.run_for(millis(30));
+  send(1);
+  EXPECT_THAT(delivered(), ElementsAre(0, testing::Ge(first_seq(1))));
+  EXPECT_FALSE(pages());
+}
+
+TEST_F(Warrants, ASiteThatIsAddedAgainGetsNoAckForItsEndedUsers) {
+  stage.kill(kSite);
+  remove_site();
+  show_map(kUpper, added);
+  stage.kill(kUpper);
+  stage.start(kSite);
+  EXPECT_FALSE(gets_an_ack());
+  stage.start(kUpper);
+  stage.run_for(millis(50));
+  EXPECT_TRUE(gets_an_ack());
+  EXPECT_THAT(late(), IsEmpty());
+}
+
+TEST_F(Warrants, ARemovedSiteStillSuppliesWhatTheOfficeHasLost) {
+  stage.kill(kUpper);
+  send(2);
+  cut_off({kSite});
+  stage.start_servers();
+  stage.start(kUpper);
+  show_map(kUpper, removed);
+  stage.run_for(millis(150));
+  ASSERT_THAT(application.ends, UnorderedElementsAreArray(all_ends(0, false)));
+  cut_off({});
+  stage.run_for(millis(100));
+  EXPECT_THAT(late(), testing::UnorderedElementsAre(1, 2));
+  EXPECT_EQ(stage.counter(kSite, Counter::kept_bytes), 0);
+  show_map(kUpper, added);
+  stage.run_for(millis(30));
+  send(1);
+  EXPECT_THAT(delivered(), ElementsAre(0, testing::Ge(first_seq(1))));
+}
+
+TEST_F(Warrants, AReplacedSiteGetsNoAckFromServersThatNeverHeardTheOther) {
+  cut({{kSite, kOwner}, {kSite, kStandby}});
+  stage.replace(kSite);
+  stage.run_for(millis(50));
+  ASSERT_THAT(application.ends, UnorderedElementsAreArray(all_ends()));
+  cut({{kSite, kUpper}, {kSite, kThird}});
+  stage.bring_back(kSite);
+  EXPECT_FALSE(gets_an_ack());
+}
+
+TEST_F(Warrants, ARebootedSiteKeepsItsOwnThroughACrashWhileItsUpperNodeIsAway) {
+  reboot_site();
+  stage.run_for(millis(30));
+  stage.kill(kUpper);
+  stage.start(kSite);
+  // The second holder is a spare, which sees no plan.
+  cut({{kSite, kStandby}, {kSite, kThird}});
+  EXPECT_TRUE(gets_an_ack());
+}
+
+TEST_F(Warrants, AServerWhoseFolderIsRetiredIsNoWitness) {
+  stage.kill(kSite);
+  stage.host(kUpper).known_map().retire(kOwner, stage.host(kOwner).folder);
+  stage.start(kStandby);
+  reboot_site();
+  EXPECT_TRUE(pages());
+  EXPECT_THAT(application.ends, UnorderedElementsAreArray(all_ends(0, false)));
+}
+
+}  // namespace
+}  // namespace ranpool::custody
