@@ -73,7 +73,9 @@ class Examples(FaultTest):
         Path("backup").rename(LOG)
         pool.upper.may_exit = True
         pool.start(pool.upper)
-        pool.until("it stops or serves", lambda: not pool.upper.is_running or not pool.upper.metric("awaits_turn"))
+        pool.until(
+            "it stops or serves", lambda: not pool.upper.is_running or not pool.upper.metric("awaits_turn")
+        )
         self.assertEqual(pool.upper.log().count("starting at byte"), 1)
 
     def test_receiver_does_not_pad_a_file_that_is_shorter_than_its_log_says(self) -> None:
