@@ -18,8 +18,7 @@ std::optional<du::Slot> SlotClock::announce(ocudu::slot_point slot) {
   if (last_.valid()) {
     const du::Slot in_step = pool_slot(last_) + (slot - last_);
     if (hold_slots_ && chosen > in_step) ++slips_;
-    // A real radio's slots are never announced early, so the earliest match so far is the true one.
-    chosen = hold_slots_ ? std::max(chosen, in_step) : std::min(chosen, in_step);
+    chosen = hold_slots_ ? std::max(chosen, in_step) : matcher_.match(chosen, in_step);
   }
   last_ = slot;
   recent_[slot.system_slot() % recent_.size()] = chosen;

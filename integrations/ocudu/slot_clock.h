@@ -7,6 +7,8 @@
 #include <ocudu/ran/slot_point.h>
 #include <ranpool/api/du.h>
 
+#include "frame_matcher.h"
+
 namespace ranpool::connector {
 
 /// Gives each of a cell's slots, whose numbers wrap in OCUDU, a slot of the pool with the same place in its
@@ -30,6 +32,7 @@ class SlotClock {
   const du::Client& client_;
   const du::Cell& cell_;
   const std::optional<int> hold_slots_;
+  FrameMatcher matcher_{std::chrono::milliseconds(100) / cell_.slot_time};
   ocudu::slot_point last_;
   std::array<std::atomic<du::Slot>, 256> recent_{};
   std::atomic<int> slips_ = 0;

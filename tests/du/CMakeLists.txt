@@ -1,1 +1,2 @@
 ranpool_test(du ONE_THREAD ranpool::du_client ranpool::stage)
+target_include_directories(test_du PRIVATE ${PROJECT_SOURCE_DIR}/integrations)
