@@ -90,7 +90,10 @@ NodeId Examiner::seat_for_retrial() {
 
 void Examiner::start_size_exam(NodeId retried) {
   if (size_exam_.is_on()) return;
-  for (const Seat& seat : seats_) size_exam_.seat(seat.server, seat.server == retried);
+  // A sick member of the pair is no measure for others, and its failure would end the exam before any passed.
+  for (const Seat& seat : seats_) {
+    if (seat.server == retried || !is_sick(seat.server)) size_exam_.seat(seat.server, seat.server == retried);
+  }
 }
 
 void Examiner::on_plan(protocol::Pair pair) {

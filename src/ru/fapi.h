@@ -55,7 +55,8 @@ enum class TbCrcStatus : std::uint8_t {
   kMissed    ///< late, lost or never answered
 };
 
-/// Of one transmission, by its pilots.
+/// Of one transmission, by its pilots as they crossed the fronthaul. So the noise includes that of
+/// compression, which is 20 dB below the signal at QPSK unless `fronthaul.compression` is raised.
 struct Measurement {
   float sinr_db = 0;           ///< to 0.5 dB, of one layer with the antennas combined
   float timing_offset_ns = 0;  ///< positive if the UE is late, and 0 if noise could explain it
@@ -138,7 +139,8 @@ class Site {
   /// The block has gone unscheduled for kPatience slots since its NACK, and its UE's later blocks or a
   /// drain wait for it. Unless this is true it is given up, as by Ues::give_up. Otherwise it is asked again
   /// as late. Resending any block of the UE starts the count again, as do other UEs' retransmissions that
-  /// leave it no room. An outage of the pool halts it.
+  /// leave it no room. But a block that was refused for memory, and must wait for its UE's oldest, starts it
+  /// only for its UE's later blocks. An outage of the pool halts it.
   virtual bool will_resend(UserId /*ue*/, Seq /*seq*/) const { return false; }
   /// Asked at the start: whether the MAC still has the UEs of this node's last life, with their
   /// unacknowledged blocks. Otherwise they are ended, after all that they had acknowledged.

@@ -18,6 +18,8 @@ constexpr int kFailuresPerPass = 8;
 constexpr int kFailuresOnRetrial = 16;
 constexpr Slot kLongestRest = slot_at(millis(4000));
 constexpr Slot kShortestRest = slot_at(millis(25));
+// A member asks its partner for the soft state that it lacks. If that lacks it too, it never catches up.
+constexpr int kMostPlansBehind = static_cast<int>(slot_at(millis(50)));
 
 PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner)
     : context_(context),
@@ -70,7 +72,17 @@ void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Pr
   candidate->backoff = 0;
 }
 
+void PairChooser::note_soft_state() {
+  soft_state_until_ = slot_ + slot_at(context_.settings.deadline + context_.settings.soft_state_lasts);
+}
+
+void PairChooser::on_miss() {
+  note_soft_state();
+  examiner_.on_miss();
+}
+
 void PairChooser::on_decoding(NodeId server, bool passed) {
+  if (!passed) note_soft_state();
   const auto candidate = std::ranges::find(candidates_, server, &Candidate::id);
   if (candidate == candidates_.end()) return;
   candidate->failures = std::max(candidate->failures + (passed ? -kFailuresPerPass : 1), 0);
@@ -94,9 +106,27 @@ PairChooser::Standing PairChooser::standing(std::size_t rank) const {
   const Candidate& candidate = candidates_[rank];
   if (slot_ < candidate.planless_until) return Standing::kPlanless;
   if (candidate.last.leaving) return Standing::kLeaving;
-  if (candidate.plans_cut_off >= kCutOffPlans || slot_ < candidate.failing_until) return Standing::kPoor;
+  if (candidate.plans_cut_off >= kCutOffPlans) return Standing::kPoor;
   if (examiner_.is_sick(candidate.id)) return Standing::kSick;
-  return is_cut_from_owner(rank) ? Standing::kAcrossCut : Standing::kGood;
+  if (is_cut_from_owner(rank)) return Standing::kAcrossCut;
+  return slot_ < candidate.failing_until ? Standing::kFailing : Standing::kGood;
+}
+
+// Failures may be the channel's, so they bring no worse server into the pair. But while they go on, even a
+// sick member may decode better.
+PairChooser::Standing PairChooser::standing_as_owner(std::size_t rank) const {
+  const bool has_just_failed = slot_ + kLongestRest - kShortestRest < candidates_[rank].failing_until;
+  return std::max(standing(rank), has_just_failed ? Standing::kPoor : Standing::kGood);
+}
+
+bool PairChooser::has_caught_up(std::size_t rank) const {
+  return candidates_[rank].last.caught_up || candidates_[rank].plans_behind == kMostPlansBehind;
+}
+
+bool PairChooser::needs_standby() const {
+  return slot_ < candidates_[owner_].lacks_until &&
+         candidates_[standby_].lacks_until < candidates_[owner_].lacks_until && is_fit(standby_) &&
+         standing(standby_) <= Standing::kFailing;
 }
 
 // A new standby may never have met the owner, and is given the time to.
@@ -109,6 +139,10 @@ void PairChooser::watch_pair() {
   const int unanswered = std::max(candidates_[owner_].unanswered, standby.unanswered);
   plans_split_ =
       unanswered < overdue_ && standby.last.misses_partner() ? std::min(plans_split_ + 1, gone_) : 0;
+  for (const std::size_t rank : {owner_, standby_}) {
+    Candidate& member = candidates_[rank];
+    member.plans_behind = member.last.caught_up ? 0 : std::min(member.plans_behind + 1, kMostPlansBehind);
+  }
   examiner_.on_plan(pair());
 }
 
@@ -132,6 +166,8 @@ void PairChooser::note_change(protocol::Pair before) {
     if (before.has(candidate.id) == pair().has(candidate.id)) continue;
     const bool was_on_trial = std::exchange(candidate.on_trial_since, slot_at(kNever)) != slot_at(kNever);
     if (pair().has(candidate.id)) {
+      candidate.plans_behind = 0;
+      candidate.lacks_until = soft_state_until_;
       if (candidate.unanswered < overdue_) candidate.on_trial_since = slot_;
       if (candidate.fell_silent) examiner_.on_bad_result();
       continue;
@@ -170,10 +206,10 @@ std::size_t PairChooser::best_beside(std::size_t taken, std::size_t otherwise) c
 
 // One server at a time, and only while the one that stays has all of the soft state.
 void PairChooser::move_off() {
-  if (standing(standby_) < standing(owner_) && candidates_[standby_].last.caught_up)
+  if (standing_as_owner(standby_) < standing_as_owner(owner_) && has_caught_up(standby_))
     std::swap(owner_, standby_);
   const std::size_t spare = best_beside(owner_, standby_);
-  if (standing(spare) < standing(standby_) && candidates_[owner_].last.caught_up) standby_ = spare;
+  if (standing(spare) < standing(standby_) && has_caught_up(owner_) && !needs_standby()) standby_ = spare;
 }
 
 void PairChooser::take_lone_owner() {
@@ -196,7 +232,7 @@ void PairChooser::choose() {
   const std::size_t owner = is_fit(owner_) ? owner_ : is_fit(standby_) ? standby_ : best_beside(owner_, best);
   std::size_t unheard = owner == standby_ ? owner_ : standby_;
   for (std::size_t rank = 0; !is_apart(owner, unheard); ++rank) unheard = rank;
-  const std::size_t standby = best_beside(owner, unheard);
+  const std::size_t standby = owner == owner_ && needs_standby() ? standby_ : best_beside(owner, unheard);
   // A returning server stands by until it has caught up. If it shares the owner's domain, the owner makes
   // way.
   const bool makes_way = best < owner && is_good(best) && !is_apart(best, owner) && is_apart(best, standby);

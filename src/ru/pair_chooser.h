@@ -24,7 +24,7 @@ class PairChooser {
   /// The server has tried a whole block.
   void on_decoding(NodeId server, bool passed);
   /// An attempt had no verdict by its deadline.
-  void on_miss() { examiner_.on_miss(); }
+  void on_miss();
   /// Settles the pair for a new plan, and probes the servers that might join it.
   protocol::PlanHeader start_plan(Slot slot, protocol::Outbox& outbox);
   /// Before `start_plan`. A server with no partner acknowledges nothing, but can decode kept samples again,
@@ -40,23 +40,30 @@ class PairChooser {
     int plans_cut_off = 0;  ///< in a row, while it missed the upper node and another did not
     int failures = 0;       ///< of its decoder, less a few for each pass
     Slot failing_until = slot_at(kLongAgo);
+    int plans_behind = 0;                   ///< in a row, while it was a member and had not caught up
+    Slot lacks_until = slot_at(kLongAgo);   ///< soft state from before it joined, which no plan need name
     Slot on_trial_since = slot_at(kNever);  ///< it was taken for a probe's answer, and has echoed no plan yet
     bool fell_silent = false;               ///< that is why it last left the pair
     Slot backoff = 0;
     Slot planless_until = slot_at(kLongAgo);
   };
   /// From the most welcome in a pair to the least. Any is better than no server.
-  enum class Standing : std::uint8_t { kGood, kAcrossCut, kSick, kPoor, kLeaving, kPlanless };
+  enum class Standing : std::uint8_t { kGood, kFailing, kAcrossCut, kSick, kPoor, kLeaving, kPlanless };
 
   bool answers(std::size_t rank) const;
   bool is_fit(std::size_t rank) const;
   Standing standing(std::size_t rank) const;
+  Standing standing_as_owner(std::size_t rank) const;
+  bool has_caught_up(std::size_t rank) const;
+  /// Whether the standby serves well enough to be kept for soft state that the owner may lack.
+  bool needs_standby() const;
   bool is_good(std::size_t rank) const { return standing(rank) == Standing::kGood; }
   bool is_apart(std::size_t rank, std::size_t other) const;
   /// The best fit server outside the domain of `taken`, or `otherwise`. Standing comes before rank.
   std::size_t best_beside(std::size_t taken, std::size_t otherwise) const;
   /// Returns whether to look for servers that hear the upper node.
   bool compare_hearing();
+  void note_soft_state();
   void watch_pair();
   bool is_cut_from_owner(std::size_t rank) const;
   void note_change(protocol::Pair before);
@@ -77,6 +84,7 @@ class PairChooser {
   int plans_split_ = 0;  ///< in a row, while both of the pair answered and the standby missed the owner
   bool is_recalling_ = false;
   Slot slot_ = slot_at(kLongAgo);
+  Slot soft_state_until_ = slot_at(kLongAgo);  ///< that of the last attempt that failed
   Slot settled_from_ = slot_at(kLongAgo);
   Nanos delay_from_owner_ = protocol::PlanHeader::kNoDelay;
 };

@@ -72,6 +72,32 @@ TEST_F(Exam, SendsNoLargePingOverALinkThatLosesSmallOnes) {
   EXPECT_EQ(large_pings, 0);
 }
 
+// H608
+TEST_F(Exam, AServerThatStillLosesLargePacketsDecidesNoOthersRetrial) {
+  for (auto& [server, answer] : answers) answer.caught_up = true;
+  int lossy = 0;
+  loses = [&](const fake::Packet& ping, NodeId to) { return to.index() < lossy && is_large(ping); };
+  // With three of four, one stays in the pair, and so sits in every exam.
+  while (lossy < 3) {
+    ++lossy;
+    stage.run_for(millis(4000));
+  }
+  ASSERT_EQ(count(Counter::servers_found_sick), 3);
+  has_trouble = false;
+  stage.run_for(millis(5000));
+  for (const std::string& line : stage.host(kSite).logged)
+    EXPECT_EQ(line.find("as well"), std::string::npos) << line;
+  stage.logging = true;
+  stage.run_for(millis(200));
+  const NodeId in_pair = stage.sent<protocol::PlanHeader>().back().pair.other_than(NodeId::server(3));
+  stage.logging = false;
+  loses = [&](const fake::Packet& ping, NodeId to) { return to == in_pair && is_large(ping); };
+  stage.run_for(millis(9000));
+  stage.logging = true;
+  stage.run_for(millis(5));
+  EXPECT_FALSE(stage.sent<protocol::PlanHeader>().back().pair.has(in_pair));
+}
+
 /// The parameter is how many large packets there are for each that is lost.
 class ExamOfSizes : public Exam, public testing::WithParamInterface<unsigned> {};
 

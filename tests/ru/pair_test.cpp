@@ -79,6 +79,14 @@ TEST_F(PairChoice, AReturningOwnerStandsByUntilItHasCaughtUp) {
   EXPECT_EQ(plan_after(millis(3)).pair, (Pair{kOwner, kStandby}));
 }
 
+// H607
+TEST_F(PairChoice, ADrainingServerIsLeftThoughItsPartnerNeverCatchesUp) {
+  answers[kStandby].caught_up = false;
+  answers[kOwner].leaving = true;
+  EXPECT_EQ(plan_after(millis(20)).pair, (Pair{kOwner, kStandby}));
+  EXPECT_EQ(plan_after(millis(40)).pair, (Pair{kStandby, kSpare}));
+}
+
 TEST_F(PairChoice, AReplayIsNoSignOfLife) {
   stage.run_for(millis(20));
   answers.erase(kOwner);
