@@ -1,5 +1,6 @@
 #include "api/codec.h"
 #include "base/error.h"
+#include "base/random.h"
 #include "du/staged_du.h"
 
 namespace ranpool::du {
@@ -24,6 +25,37 @@ TEST_P(Spacing, APassAndAFailureBothHaveTheirSinrAndTimingOffset) {
     EXPECT_EQ(result.status, air.snr_db > 10 ? Status::kOk : Status::kCrcFailed);
     EXPECT_NEAR(result.sinr_db, air.snr_db, 2);
     EXPECT_NEAR(result.timing_offset_ns, air.delay_ns, 150);
+  }
+}
+
+// W603
+TEST_P(Spacing, TheTimingOffsetOutlastsCombiningAtTheRadio) {
+  for (const int antennas : {2, 4}) {
+    config::Deployment deployment = pool_for_a_du(GetParam());
+    deployment.settings.phy = {.antennas = antennas, .combine_at_radio = true};
+    StagedDu du(deployment);
+    for (const Air air : {Air{30, -1000}, Air{30, 0}, Air{12, 1000}, Air{30, 2000}}) {
+      const PuschResult& result = du.answer(du.send(du.grant(), air));
+      EXPECT_EQ(result.status, Status::kOk);
+      EXPECT_NEAR(result.timing_offset_ns, air.delay_ns, 150);
+    }
+  }
+}
+
+// W604
+TEST(Sinr, IsTrueAboveWhatTheCompressedSamplesCanShow) {
+  for (const phy::Config& receiver :
+       {phy::Config{}, phy::Config{.antennas = 4}, phy::Config{.antennas = 2, .combine_at_radio = true}}) {
+    config::Deployment deployment = pool_for_a_du();
+    deployment.settings.phy = receiver;
+    StagedDu du(deployment);
+    for (int snr_db = 2; snr_db <= 38; snr_db += 3) {
+      PuschPdu pdu = du.grant();
+      pdu.qam_mod_order = 2;
+      pdu.rb_size = 40;
+      EXPECT_NEAR(du.answer(du.send(pdu, {static_cast<float>(snr_db)})).sinr_db,
+                  snr_db + 10 * std::log10(receiver.antennas), 1.5);
+    }
   }
 }
 
@@ -143,6 +175,89 @@ TEST(Harq, WithNoFreePlaceTheStalestBlockYieldsAndOnlyThoseOnTheAirDoNot) {
   EXPECT_EQ(du.answer(handles[0]).status, Status::kOk);
   EXPECT_THAT(du.answer(handles[1]).reason, HasSubstr("carrier.users"));
   EXPECT_EQ(du.answer(handles[2]).status, Status::kOk);
+}
+
+// W602
+TEST(Harq, ABlockThatIsGivenUpYieldsItsPlaceBeforeAnOpenOne) {
+  config::Deployment deployment = pool_for_a_du();
+  deployment.settings.users_per_carrier = 2;
+  StagedDu du(deployment);
+  EXPECT_EQ(du.try_once(du.grant(), kWeak), Status::kCrcFailed);
+  for (int block = 0; block < 5; ++block) EXPECT_EQ(du.try_once(du.grant(1), kWeak), Status::kCrcFailed);
+  // This one is given up while it is on the air.
+  PuschPdu pdu = du.grant(1);
+  du.send(pdu, kWeak);
+  ++pdu.slot;
+  EXPECT_THAT(du.answer(du.send(pdu)).reason, HasSubstr("carrier.users"));
+  EXPECT_EQ(du.try_once(du.grant_again(2), kWeak), Status::kOk);
+}
+
+// H605
+TEST(Harq, APassWhoseBytesNeverComeIsDecodedAgain) {
+  StagedDu du;
+  du.loses_bytes = true;
+  EXPECT_EQ(du.try_once(du.grant()), Status::kMissed);
+  du.loses_bytes = false;
+  EXPECT_EQ(du.try_once(du.grant_again()), Status::kMissed);
+  EXPECT_EQ(du.try_once(du.grant_again()), Status::kOk);
+}
+
+/// Four UEs that are out of reach are granted each slot.
+void fail_others_for(StagedDu& du, Nanos span) {
+  for (const Nanos end = du.stage.now() + span; du.stage.now() < end; du.run_for(kSlotTime)) {
+    for (int rnti = 1; rnti <= 4; ++rnti) {
+      PuschPdu pdu = du.grant(rnti, static_cast<int>(du.next_slot() % 12));
+      pdu.rb_start = rnti * pdu.rb_size;
+      du.send(pdu, {.snr_db = -10});
+    }
+  }
+}
+
+// W601
+TEST(Harq, ABlockThatHasHadItsLastTryYieldsItsPlaceBeforeAnOlderOne) {
+  config::Deployment deployment = pool_for_a_du();
+  deployment.settings.users_per_carrier = 3;
+  StagedDu du(deployment);
+  EXPECT_EQ(du.try_once(du.grant(), kWeak), Status::kCrcFailed);
+  for (int process = 0; process < 5; ++process) {
+    for (const bool is_first : {true, false, false}) {
+      PuschPdu pdu = du.grant(1, process);
+      pdu.new_data = is_first;
+      EXPECT_EQ(du.try_once(pdu, {.snr_db = -10}), Status::kCrcFailed);
+    }
+  }
+  EXPECT_EQ(du.try_once(du.grant_again(2), kWeak), Status::kOk);
+}
+
+// W601
+TEST(Harq, UesThatFailCostNoOtherItsSoftState) {
+  config::Deployment deployment = pool_for_a_du();
+  deployment.settings.servers = 5;
+  StagedDu du(deployment);
+  for (int block = 0; block < 6; ++block) {
+    const std::uint64_t first = du.send(du.grant(), kWeak);
+    fail_others_for(du, millis(90));
+    EXPECT_EQ(du.answer(first).status, Status::kCrcFailed);
+    EXPECT_EQ(du.try_once(du.grant_again(2), kWeak), Status::kOk) << block;
+  }
+}
+
+// T606
+TEST(Fade, SendsNoSiteBackToASickServer) {
+  StagedDu du;
+  const NodeId sick = NodeId::server(0);
+  Random random(1);
+  int plans = 0;
+  du.stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    for (const auto& plan : packet.entries<protocol::PlanHeader>()) plans += plan.pair.has(sick) ? 1 : 0;
+    return (to != sick && packet.envelope.from != sick) || random() % 5 != 0;
+  };
+  du.run_for(millis(300));
+  ASSERT_EQ(du.stage.counter(kSite, Counter::sick_server), sick.index() + 1);
+  plans = 0;
+  fail_others_for(du, millis(200));
+  du.run_for(millis(200));
+  EXPECT_EQ(plans, 0);
 }
 
 TEST(Samples, MayComeEarlyOrLateAndThoseThatNeverComeHoldUpNoOthers) {

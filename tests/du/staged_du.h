@@ -142,7 +142,7 @@ class StagedDu final : Listener, fake::MemoryApplication {
     EXPECT_TRUE(pdschs.emplace(result.pdu.handle, result).second);
   }
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
-    exchange.on_block(block);
+    if (!loses_bytes) exchange.on_block(block);
     note(entry, now);
   }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
@@ -165,6 +165,8 @@ class StagedDu final : Listener, fake::MemoryApplication {
  public:
   Exchange exchange{layout_, 1};
   fake::Stage stage{layout_.settings};
+  /// As when the upper node names a gap, or hands a block over in doubt.
+  bool loses_bytes = false;
   /// By handle.
   std::map<std::uint64_t, PuschResult> puschs;
   std::map<std::uint64_t, PdschResult> pdschs;

@@ -29,7 +29,9 @@ class Downlink {
   void on_encoded(CarrierId carrier, Slot tick, std::span<const fapi::PdschPdu> pdus);
   /// These two are as OpenPdus's.
   Nanos next_answer() const { return open_.next_answer(); }
-  void take(Nanos now, std::vector<PdschResult>& answers) { open_.take(now, answers); }
+  void take(Nanos now, std::vector<PdschResult>& answers) {
+    open_.take(now, [&](const auto& block) { answers.push_back(std::move(block->result)); });
+  }
 
  private:
   const Layout& layout_;

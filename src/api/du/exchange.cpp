@@ -63,7 +63,10 @@ Nanos Exchange::answer(Listener& listener) {
   // The listener may hand in more.
   const bool has_any = !pdschs_.empty() || !puschs_.empty();
   for (PdschResult& result : pdschs_) listener.on_pdsch(std::move(result));
-  for (PuschResult& result : puschs_) listener.on_pusch(std::move(result));
+  for (auto& [result, samples] : puschs_) {
+    meter_.correct(result, *samples);
+    listener.on_pusch(std::move(result));
+  }
   if (failure) listener.on_failure(*failure);
   pdschs_.clear();
   puschs_.clear();

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "api/du/downlink.h"
+#include "api/du/sinr_meter.h"
 #include "api/du/uplink.h"
 #include "live/clock.h"
 
@@ -89,7 +90,8 @@ class Exchange final : public fapi::Site, public upper::Sender {
   std::optional<std::string> untold_failure_;
 
   // The answering thread's own.
-  std::vector<PuschResult> puschs_;
+  SinrMeter meter_{layout_};
+  std::vector<Uplink::Answer> puschs_;
   std::vector<PdschResult> pdschs_;
 };
 

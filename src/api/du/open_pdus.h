@@ -81,16 +81,15 @@ class OpenPdus {
     return next;
   }
 
-  /// Moves out the answers that may be given now.
-  template <typename Result>
-  void take(Nanos now, std::vector<Result>& answers) {
+  /// Calls `answer(open)` for each that may be answered now, and forgets it.
+  template <typename Answer>
+  void take(Nanos now, Answer&& answer) {
     for (std::size_t index = 0; index < by_cell_.size(); ++index) {
       auto& cell = by_cell_[index];
       for (auto at = cell.begin(); at != cell.end() && at->second->time() <= now; at = cell.erase(at)) {
-        Open& open = *at->second;
-        open.is_settled = true;
+        at->second->is_settled = true;
         answered_[index] = std::max(answered_[index], at->first);
-        answers.push_back(std::move(open.result));
+        answer(at->second);
       }
     }
   }

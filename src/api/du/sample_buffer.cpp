@@ -42,8 +42,8 @@ void SampleBuffer::put(const Samples& samples) {
 
 bool SampleBuffer::has(int symbols) const { return (wanted_ & symbols_below(symbols) & ~whole_) == 0; }
 
-void SampleBuffer::copy_to(std::span<nr::Iq> samples) const {
-  const nr::SymbolMask whole = whole_;
+void SampleBuffer::copy_to(std::span<nr::Iq> samples, nr::SymbolMask symbols) const {
+  const nr::SymbolMask whole = whole_ & symbols;
   for (std::size_t row = 0; row < antennas_ * kSymbolsPerSlot; ++row) {
     if (!nr::has_bit(whole, static_cast<int>(row % kSymbolsPerSlot))) continue;
     const std::span to = std::as_writable_bytes(samples.subspan(row * subcarriers_, subcarriers_));

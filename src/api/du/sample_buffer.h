@@ -18,8 +18,8 @@ class SampleBuffer {
   void put(const Samples& samples);
   /// Whether it has all of the PDU's among the slot's first `symbols`.
   bool has(int symbols) const;
-  /// Those that it has, as fapi::Site::receive lays them out.
-  void copy_to(std::span<nr::Iq> samples) const;
+  /// Those that it has among `symbols`, as fapi::Site::receive lays them out.
+  void copy_to(std::span<nr::Iq> samples, nr::SymbolMask symbols = ~0U) const;
 
  private:
   std::size_t antennas_ = 0;

@@ -59,7 +59,11 @@ bool Uplink::is_busy(const Block& block) {
 
 void Uplink::follow_new_data(Slot until) {
   for (auto at = new_data_.begin(); at != new_data_.end() && at->first <= until; at = new_data_.erase(at)) {
-    if (const auto last = places_.extract(at->second)) blocks_.at(last.mapped()).process.reset();
+    const auto last = places_.extract(at->second);
+    if (!last) continue;
+    Block& block = blocks_.at(last.mapped());
+    block.process.reset();
+    resends_after_.reset(block.failures);
   }
 }
 
@@ -75,16 +79,30 @@ void Uplink::give_up(UserId place) {
 
 std::optional<UserId> Uplink::find_room(int cell) {
   const int count = layout_.settings.users_per_carrier;
+  // A DU gives a block up without a word until the process's next one, and does so after its last try.
+  const auto freshness = [&](const Block& block) {
+    return std::pair(resends_after_.test(block.failures), block.tick);
+  };
   std::optional<UserId> stalest;
+  bool one_is_soon_free = false;
   for (int tried = 0; tried < count; ++tried) {
     last_taken_[cell] = (last_taken_[cell] + 1) % count;
     const UserId place = layout_.carrier_of(cell) * count + last_taken_[cell];
-    if (!ues_->may_start(place)) continue;
     const auto at = blocks_.find(place);
-    if (at == blocks_.end()) return place;
-    if (!is_busy(at->second) && (!stalest || at->second.tick < blocks_.at(*stalest).tick)) stalest = place;
+    const bool is_empty = at == blocks_.end();
+    const bool is_open = !is_empty && at->second.process;
+    if (!ues_->may_start(place) || (!is_empty && is_busy(at->second))) {
+      one_is_soon_free |= !is_open;
+    } else if (!is_open) {
+      if (!is_empty) give_up(place);
+      return place;
+    } else if (!stalest || freshness(at->second) < freshness(blocks_.at(*stalest))) {
+      stalest = place;
+    }
   }
-  if (stalest) give_up(*stalest);
+  // An open block yields only if the DU has more of them than places.
+  if (one_is_soon_free || !stalest) return std::nullopt;
+  give_up(*stalest);
   return stalest;
 }
 
@@ -98,6 +116,8 @@ void Uplink::schedule(Slot tick, const std::shared_ptr<Transmission>& sent) {
       return sent->settle(Status::kInvalid, "the process's last transmission has not been answered");
     if (const auto fault = nr::find_retransmission_fault(block.first, whole))
       return sent->settle(Status::kInvalid, fmt::format("{} {}", fault->field, fault->rule));
+    // Bytes that have missed a retransmission too may never come, as if they were handed over in doubt.
+    if (block.was_resent && block.bytes.empty()) forget(last->second);
   }
   // A retransmission of a block that the pool never had, or no longer has, is decoded alone.
   if (!places_.contains(process)) {
@@ -109,8 +129,10 @@ void Uplink::schedule(Slot tick, const std::shared_ptr<Transmission>& sent) {
   }
   const UserId place = places_.at(process);
   Block& block = blocks_.at(place);
+  resends_after_.set(block.failures);
   block.tick = tick;
   block.latest = sent;
+  block.was_resent = block.has_passed;
   if (block.has_passed) return hand_over(place);
   block.is_planned = true;
   request_.push_back({.ue = place,
@@ -151,6 +173,7 @@ void Uplink::on_crc(Slot tick, UserId place, fapi::TbCrcStatus status) {
   Block& block = blocks_.at(place);
   block.is_planned = false;
   block.has_passed = status == TbCrcStatus::kPass;
+  if (status == TbCrcStatus::kFail) block.failures = std::min(block.failures + 1, kMostFailures);
   const auto sent = find(tick, place);
   if (!sent || block.has_passed) return;
   if (status != TbCrcStatus::kMissed)

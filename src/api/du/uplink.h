@@ -21,6 +21,10 @@ class Uplink {
     SampleBuffer samples;
     bool is_late = false;  ///< half of the time to its deadline had gone, and the site still lacked samples
   };
+  struct Answer {
+    PuschResult result;
+    std::shared_ptr<const SampleBuffer> samples;
+  };
 
   explicit Uplink(const Layout& layout);
 
@@ -31,7 +35,11 @@ class Uplink {
   std::shared_ptr<Transmission> find(Slot tick, UserId place);
   /// These two are as OpenPdus's.
   Nanos next_answer() const { return open_.next_answer(); }
-  void take(Nanos now, std::vector<PuschResult>& answers) { open_.take(now, answers); }
+  void take(Nanos now, std::vector<Answer>& answers) {
+    open_.take(now, [&](const auto& sent) {
+      answers.push_back({std::move(sent->result), {sent, &sent->samples}});
+    });
+  }
   /// The DU will send nothing again, so no stop need wait for it.
   void end_harq() { lifetime_ = kLongAgo; }
 
@@ -43,6 +51,8 @@ class Uplink {
   void on_block(const upper::Block& delivered);
 
  private:
+  static constexpr int kMostFailures = 63;
+
   /// Cell, RNTI and HARQ process.
   using Process = std::tuple<int, int, int>;
   struct Block {
@@ -52,7 +62,9 @@ class Uplink {
     Slot tick = 0;  ///< of its latest transmission
     std::weak_ptr<Transmission> latest = {};
     bool is_planned = false;  ///< the site owes a CRC.indication
+    int failures = 0;
     bool has_passed = false;
+    bool was_resent = false;  ///< since it passed
     /// They came too late for their own transmission, and answer the next.
     std::vector<std::uint8_t> bytes = {};
   };
@@ -77,6 +89,8 @@ class Uplink {
   std::map<Process, UserId> places_;
   std::multimap<Slot, Process> new_data_;
   std::vector<int> last_taken_;  ///< by cell. Places go round, so that each has time to pass its last gap
+  /// By count of failures: whether the DU sent the last such block again, or gave it up.
+  std::bitset<kMostFailures + 1> resends_after_;
   std::vector<fapi::PuschPdu> request_;
   fapi::Ues* ues_ = nullptr;
 };

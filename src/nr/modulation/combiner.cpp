@@ -16,19 +16,22 @@ namespace ranpool::nr::HWY_NAMESPACE {
 
 /// Dividing by the root of the gain leaves the same noise on every element, so fades stay visible to the
 /// receiver, which weighs its soft bits by them. Interference stays visible as noise, on a smooth channel.
+/// Combining takes the timing offset out, so it is put back for the receiver to measure.
 void combine_symbols(const PuschPdu& pdu, const Track& track, const Iq* samples, float scale, Iq* out) {
   const FloatVector level = all(scale);
+  const Ramp first_offset(track.ramp / 2);
   for (int symbol = pdu.start_symbol_index; has_bit(pdu.symbols(), symbol); ++symbol) {
     Iq* first = out + symbol * track.subcarriers;
+    Ramp offset = first_offset;
     combine(track, symbol, 0, track.subcarriers, samples + symbol * track.subcarriers,
             kGridSymbols * track.subcarriers,
-            [=, weighted = track.is_weighted](int index, ComplexVector matched, FloatVector gain,
-                                              FloatVector full_gain) HWY_ATTR {
+            [=, &offset, weighted = track.is_weighted](int index, ComplexVector matched, FloatVector gain,
+                                                       FloatVector full_gain) HWY_ATTR {
               const FloatVector rough = hn::ApproximateReciprocalSqrt(full_gain + all(1e-6F));
               const FloatVector newton = hn::NegMulAdd(full_gain * all(0.5F), rough * rough, all(1.5F));
               FloatVector factor = rough * newton * level;
               if (weighted) factor *= full_gain / (gain + all(1e-20F));
-              store(matched * factor, first + index);
+              store(matched * offset.next() * factor, first + index);
             });
   }
 }

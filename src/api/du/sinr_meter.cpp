@@ -1,0 +1,35 @@
+#include "api/du/sinr_meter.h"
+
+#include <cmath>
+
+#include "api/du/pdus.h"
+#include "protocol/composer.h"
+
+namespace ranpool::du {
+
+void SinrMeter::correct(PuschResult& result, const SampleBuffer& samples) {
+  constexpr float kMostOfNoise = 0.2F;
+  if (std::isnan(result.sinr_db) || !samples.has(kSymbolsPerSlot)) return;
+  const Cell& cell = layout_.cells[result.pdu.cell];
+  const int streams = layout_.settings.phy.combine_at_radio ? 1 : cell.antennas;
+  const phy::Pusch pusch =
+      phy::make_pusch({layout_.carrier_of(result.pdu.cell), cell.scs_khz / 30, cell.antennas, streams},
+                      layout_.tick_of(Direction::kUplink, result.pdu), 0, own_form(result.pdu), 0);
+  const nr::PuschPdu& pdu = pusch.pdu;
+  // At worst one stream has all of the signal.
+  const float share = compression::bfp_noise_share(protocol::uplink_section(layout_.settings, pusch).width);
+  if (result.sinr_db < 10 * std::log10(kMostOfNoise / (share * static_cast<float>(pdu.nr_of_layers)))) return;
+
+  const std::size_t elements = nr::grid_elements(pdu.rb_size);
+  grid_.resize(std::max(grid_.size(), cell.antennas * elements + nr::kPadding));
+  estimate_.resize(std::max(estimate_.size(), nr::Equaliser::bytes(pdu, cell.antennas)));
+  samples.copy_to(grid_, pdu.dmrs_symb_pos);
+  nr::PilotSamples pilots{.antenna_stride = elements, .antennas = cell.antennas};
+  for (int symbol = 0; symbol < kSymbolsPerSlot; ++symbol)
+    pilots.symbols[symbol] = &grid_[symbol * pdu.subcarriers()];
+  const float snr = estimator_.estimate(pdu, pilots, {}, 0, estimate_.data()).snr;
+  // The site may have taken out a spur that these samples still have.
+  result.sinr_db = std::max(result.sinr_db, 10 * std::log10(snr));
+}
+
+}  // namespace ranpool::du
