@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "phy/link_curve.h"
 #include "protocol/block_limit.h"
 #include "protocol/timing.h"
 
@@ -14,6 +15,8 @@ constexpr std::int64_t kMostUsers = 4'000'000;
 constexpr Nanos kOfficeDelay = 3 * micros(5);
 /// From a slot's last sample to its last useful result. Less would not cover the poll loops' rounds.
 constexpr Nanos kLeastDecoding = micros(200);
+/// For a downlink slot to be admitted, encoded and sent. With less, even an idle pool leaves many blank.
+constexpr Nanos kLeastEncoding = micros(150);
 /// Of the time for admission, for each tier of the link's dealers. With less, most deals come too late.
 constexpr Nanos kLeastPerTier = micros(200);
 
@@ -65,6 +68,12 @@ void check_sizes(const Deployment& deployment, const Values& values) {
   if (s.by_symbol && s.phy.combine_at_radio)
     fail(values, {"radio.hands_over", "radio.combining"},
          "a radio unit needs a whole slot to combine its antennas");
+  if (s.phy.kind == phy::Config::Kind::kTunable && s.fixed_width != 0 &&
+      s.fixed_width < phy::kMinCombiningWidth) {
+    fail(values, {"fronthaul.compression", "decoder.kind"},
+         fmt::format("decoder.kind: tunable needs a fronthaul.compression of {} bits or more",
+                     phy::kMinCombiningWidth));
+  }
   if (s.uppers > s.sites) {
     fail(values, {"pool.uppers"},
          fmt::format("{} upper nodes are more than the {} sites", s.uppers, s.sites));
@@ -114,11 +123,12 @@ void check_timing(const protocol::Settings& s, const Values& values) {
     fail(values, {"harq.plan_lead_slots"},
          "the plan of a 15 kHz slot would come half way through it; harq.plan_lead_slots must be 1 or more");
   }
-  if (const Nanos lead = s.downlink_lead_slots * kSlotTime; lead <= s.fibre_delay + s.downlink_advance) {
+  const Nanos least_lead = kLeastEncoding + s.fibre_delay + s.downlink_advance;
+  if (const Nanos lead = s.downlink_lead_slots * kSlotTime; lead < least_lead) {
     fail(values, {"downlink.lead_slots", "downlink.advance_us", "fronthaul.distance_km"},
-         fmt::format("a downlink slot is handed in {} us before it starts, but the fibre and the radio unit "
-                     "need {} us; raise downlink.lead_slots",
-                     in_micros(lead), in_micros(s.fibre_delay + s.downlink_advance)));
+         fmt::format("a downlink slot is handed in {} us before it starts, but the pool, the fibre and "
+                     "the radio unit need {} us; raise downlink.lead_slots, or lower downlink.advance_us",
+                     in_micros(lead), in_micros(least_lead)));
   }
   if (const int most = protocol::most_sites_on_link(s); s.sites > most) {
     protocol::Settings wider = s;

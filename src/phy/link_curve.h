@@ -23,6 +23,10 @@ Waterfall waterfall(const Pusch& pusch);
 /// the standard deviation `fading_db`.
 double block_error_rate(int mcs, int prbs, double snr_db, double fading_db = 0);
 
+/// With narrower samples the highest MCSs pass only by incremental redundancy, which a Combination leaves
+/// out.
+inline constexpr int kMinCombiningWidth = 5;
+
 /// Transmissions of one block. Each adds its SNR as a share of what it would need by itself.
 class Combination {
  public:

@@ -88,6 +88,14 @@ TEST(Simulator, ModelsThePhyOnlyAtScale) {
   EXPECT_TRUE(models_phy(parse_scenario("{sites: 240, duration_s: 1}")));
 }
 
+// V609, V610
+TEST(Simulator, ModelsNoPhyThatItsTablesDoNotHoldFor) {
+  for (const std::string setting : {"fronthaul: {compression: 4}", "decoder: {max_iterations: 3}"}) {
+    EXPECT_FALSE(models_phy(parse_scenario("sites: 240\n" + setting)));
+    EXPECT_THROW(check_simulable(parse_scenario("simulation: {phy: modelled}\n" + setting)), InputError);
+  }
+}
+
 TEST(Simulator, SlowerDecodingShowsInLatencyAndBusyTime) {
   const auto play = [](const char* cost) {
     return Simulator(small("", {"decoder.kind=tunable", cost})).check().json;

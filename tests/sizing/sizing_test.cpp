@@ -227,6 +227,7 @@ TEST(Trials, RefuseWhatWouldDecideTheSizeByItself) {
   for (const char* yaml : {"simulation: {slowdown: 16}", "events: [{at_s: 1, do: kill, node: servers}]",
                            "events: [{at_s: 1, do: partition, nodes: [site-0], from: [server-3]}]"})
     EXPECT_THROW(to_be_sized(parse_scenario(yaml), 3, 16), InputError) << yaml;
+  EXPECT_THROW(to_be_sized(parse_scenario("decoder: {max_iterations: 3}"), 3, 16), InputError);
   const Scenario own = to_be_sized(parse_scenario("events: [{at_s: 9, do: kill, node: server-19}]"), 3, 16);
   EXPECT_NO_THROW(at_size(own, {3, 4, 100, 25}));
   EXPECT_LT(with_a_loss(own, {3, 4, 100, 25}, 1).events.at(0).start, millis(1001));

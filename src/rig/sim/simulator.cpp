@@ -1,8 +1,12 @@
 #include "rig/sim/simulator.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/error.h"
+#include "phy/carrying_phy.h"
+#include "phy/link_curve.h"
 #include "protocol/clock_check.h"
 #include "rig/assembly/assembly.h"
 
@@ -40,9 +44,27 @@ Nanos shortest_delay(const protocol::Settings& settings) {
 
 }  // namespace
 
+std::string why_not_modelled(const Scenario& scenario) {
+  const protocol::Settings& settings = scenario.settings;
+  if (scenario.time_samples)
+    return "radio.samples: time needs simulation.phy: real or auto, since a model has no waveform";
+  if (settings.fixed_width != 0 && settings.fixed_width < phy::kMinCombiningWidth) {
+    return fmt::format(
+        "a fronthaul.compression under {} bits needs simulation.phy: real or auto, since the model would "
+        "never pass the highest MCSs",
+        phy::kMinCombiningWidth);
+  }
+  if (!phy::is_as_measured(settings.phy)) {
+    return fmt::format(
+        "decoder.max_iterations needs simulation.phy: real or auto, since the model was measured with {}",
+        phy::Config{}.max_iterations);
+  }
+  return {};
+}
+
 void check_simulable(const Scenario& scenario) {
-  if (models_phy(scenario) && scenario.time_samples)
-    throw InputError("radio.samples: time needs simulation.phy: real or auto, since a model has no waveform");
+  if (const std::string cause = why_not_modelled(scenario); models_phy(scenario) && !cause.empty())
+    throw InputError(cause);
 }
 
 Nanos standstill_after(Nanos offset) { return std::min(std::abs(offset), protocol::ClockCheck::kNear); }
@@ -51,7 +73,7 @@ bool models_phy(const Scenario& scenario) {
   if (scenario.simulation.phy != Simulation::PhyMode::kAuto)
     return scenario.simulation.phy == Simulation::PhyMode::kModelled;
   const int carriers = scenario.settings.real_carriers();
-  return !scenario.time_samples &&
+  return why_not_modelled(scenario).empty() &&
          (carriers > kMostRealCarriers || carriers * seconds(scenario.duration) > kMostRealCarrierSeconds);
 }
 

@@ -123,5 +123,7 @@ void check_simulable(const Scenario& scenario);
 Nanos standstill_after(Nanos offset);
 /// Whether the simulator takes outcomes and costs from tables rather than doing the arithmetic.
 bool models_phy(const Scenario& scenario);
+/// Empty if those tables can stand in for the real physical layer.
+std::string why_not_modelled(const Scenario& scenario);
 
 }  // namespace ranpool::rig::sim

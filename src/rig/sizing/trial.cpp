@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "phy/carrying_phy.h"
 #include "rig/report/figures.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
@@ -24,7 +25,7 @@ Scenario checked(const Scenario& scenario) { return parse_scenario(to_yaml(scena
 
 Scenario for_run(Scenario scenario, int run) {
   scenario.seed = mix(mix(scenario.seed, kRunLabel), run) >> 32;
-  if (scenario.simulation.phy == Simulation::PhyMode::kAuto && !scenario.time_samples)
+  if (scenario.simulation.phy == Simulation::PhyMode::kAuto && sim::why_not_modelled(scenario).empty())
     scenario.simulation.phy = Simulation::PhyMode::kModelled;
   return scenario;
 }
@@ -140,6 +141,12 @@ double large_server_slowdown(int cores) {
 }
 
 Scenario to_be_sized(Scenario scenario, int fewest_servers, int most_cores) {
+  if (!phy::is_as_measured(scenario.settings.phy)) {
+    throw InputError(
+        fmt::format("the decoder's time is known only for a decoder.max_iterations of {}; to size for "
+                    "another, set decoder.kind: tunable and its us_per_block",
+                    phy::Config{}.max_iterations));
+  }
   if (std::ranges::count_if(scenario.events, is_a_loss) > 1) {
     throw InputError(
         "size loses one server, or one rack with pool.domains, and this scenario leaves several dead: take "

@@ -225,6 +225,8 @@ TEST(Scenario, ErrorsNameThePlaceAndTheCause) {
       {"fronthaul: {distance_km: 300}", "fronthaul.distance_km", "shorter than the fibre allows"},
       {"harq: {plan_lead_slots: 0}\nfronthaul: {gbps: 25}", "harq.plan_lead_slots", "must be 1 or more"},
       {"downlink: {lead_slots: 1}\nfronthaul: {gbps: 25}", "downlink.lead_slots", "must be 2 or more"},
+      {"downlink: {lead_slots: 4, advance_us: 1900}", "downlink.lead_slots", "need 2125 us"},
+      {"decoder: {kind: tunable}\nfronthaul: {compression: 4}", "fronthaul.compression", "5 bits or more"},
       {"sites: 300\nfronthaul: {gbps: 2.4}", "fronthaul.gbps", "must be 2.8 or more"},
       {"carrier: {tdd: DDXU}", "carrier.tdd", "letters D, S and U"},
       {"carrier: {tdd: DDDSU}\ntraffic: {uplink_load: 0.3}", "scenario:2", "only 0.2 of the slots"},
