@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "support/misread_link.h"
+#include "support/open_bug.h"
 
 namespace ranpool {
 namespace {
@@ -56,6 +57,14 @@ TEST(Misread, UnexpectedUciOfZerosMakesNoBlockOfZeros) {
       EXPECT_NE(link.send(link.draw_block(pdu, Content::kPadding), {&sent, 1}, 35, false), Fate::kWrong);
     }
   }
+}
+
+TEST(Misread, UnexpectedUciOfZerosInMostElementsMakesNoBlockOfZeros) {
+  const test::OpenBug bug("W612");
+  MisreadLink link(1);
+  const nr::PuschPdu pdu = pusch_of(2, nr::kMcsTable[6]);
+  const MisreadLink::Transmission sent{pdu, {.g_csi1 = pdu.elements() * 3 / 4 * pdu.qam_mod_order}};
+  EXPECT_NE(link.send(link.draw_block(pdu, Content::kPadding), {&sent, 1}, 35, false), Fate::kWrong);
 }
 
 TEST(Misread, ABlockOfZerosPassesOnceMuchOfItsParityIsHeard) {

@@ -1,0 +1,50 @@
+# Blocks that are read some bits off
+
+**Problem.** A phone that has missed a grant sends UCI of another length than its PDU says ([W600](bugs/W600-shifted-block-passes.md)). With one element less, plane n of the soft bits is off by n before the UCI, and by n + 1 behind it.
+Padding reads the same at any offset, so the decoder follows the stretch that has most of the parity. Turning every column of a code word gives a code word, and shifting a message keeps its CRC if only zeros fall off. So the shifted block passes both checks. So does a block of zeros.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Encode again, and count the soft bits that disagree | A shifted sparse word disagrees in a few dozen, far fewer than noise turns at a working SNR. A limit that catches it would also fail right blocks under a spur, or under HARQ-ACK that punctures |
+| Fail every block that can be shifted | That is nearly every padded block, since a MAC header begins with a zero |
+| Compare the block with each rival, under each length of UCI | Chosen. Noise and interference that both words meet alike cancel |
+
+A rival is a shift that equals a turn of each column, so a random block seldom has one, and pays for reading a few bits. The block must lead each rival by 12 nats, summed over its transmissions.
+Behind the UCI only its total length matters, and that part mostly decides. If it does not, the fields are laid out in each likely way. Only the last code block is checked, since it has the block's CRC.
+
+## Wrong guesses
+
+- **A shift is as far as it looks.** Ones that all wrap round their columns make a shift of Z less the turn. One of 240 bits was a turn of 48.
+- **One field changes.** One more element of CSI and one less of HARQ-ACK shifted half of a short PUSCH.
+- **A rival's turn is exact.** The decoder passes a word with a few checks unmet. One bit may now stray over a column's edge, and four where parity is not asked for. With one there too, 1 of 1.6 million passed shifted.
+- **Zeros that fit well are zeros.** The message's own zeros vouched for a word whose parity was too weak to tell. Only the parity counts for zeros now.
+
+## Figures
+
+`bench_wrong_passes --benchmark_filter=misread`, simulated in white noise at 4 and 18 dB over Shannon's bound. It draws 1 to 128 PRBs, all modulations, one or two layers, and changes of one or two UCI fields in both directions. The same blocks went to both receivers.
+
+| UCI | Content | Transmissions | Blocks | Wrong in 0.7.0 | Wrong now | Right in 0.7.0 | Right now |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| differs | sparse | 1 | 480,000 | 3,234 | 17 | 24,212 | 24,191 |
+| differs | sparse | up to 4 | 480,000 | 5,514 | 23 | 122,132 | 103,808 |
+| differs | random | 1, and up to 4 | 320,000 | 10 | 1 | 19,463 | 19,386 |
+| differs | zeros | 1, and up to 4 | 320,000 | 0 | 0 | 296,696 | 183,711 |
+| as told | sparse | 1 | 480,000 | 0 | 0 | 450,749 | 450,418 |
+| as told | sparse | up to 4 | 480,000 | 0 | 0 | 476,088 | 475,996 |
+| as told | random | 1, and up to 4 | 320,000 | 0 | 0 | 308,932 | 308,932 |
+| as told | zeros | 1 | 160,000 | 0 | 0 | 150,252 | 74,469 |
+| as told | zeros | up to 4 | 160,000 | 0 | 0 | 158,645 | 119,711 |
+
+No shifted block passes. The 41 that are left are zeros, which is [W612](bugs/W612-uci-of-zeros-fills-a-block.md). Half of the blocks with several transmissions repeat redundancy version 0.
+
+The receiver's mean time for a block was measured once, on a shared host. At QPSK it went from 21 to 33 us for padding, and to 71 us for one byte among zeros, which has up to 24 rivals. At 64QAM it went from 32 to 48 and 81 us. Random blocks took 21 and 19 us at QPSK, and 28 both times at 64QAM.
+
+## What no receiver can do
+
+**Ties.** If all of a word's ones lie in one stretch, and none is at a column's edge, the block with one UCI and its shift with another make the same samples. A receiver that passes the one passes the other wrongly. This one passes neither. Another redundancy version spreads the parity over all planes, and settles it. A MAC that repeats version 0 gets failures until it gives the block up.
+
+**No wrong block at all.** For blocks A and B, the noise that turns A's samples into B's has a chance above zero in any Gaussian channel. The receiver sees only the sum. So if it ever passes B, it sometimes passes B where A was sent, and only a receiver that passes nothing is never wrong. A longer check lowers that chance, but a standard phone sends 16 or 24 bits. [Standard blocks](standard-blocks.md) has the rate in white noise.
