@@ -1,13 +1,17 @@
 """Every kind of message comes unsealed, replayed, and from one faulty site with extreme fields."""
 
 import random
+import socket
+import struct
 import threading
+from contextlib import suppress
 
 from harness import FaultTest, Node, Pool, now
-from harness.peer import TAG_BYTES, Datagram, FaultySite, Message, hand_to, id_of, tap
+from harness.peer import TAG_BYTES, Datagram, FaultySite, Message, hand_to, id_of, parse, tap
 from harness.system import ROOT
 
 PLACES, LONGEST, TYPES = 4, 1400, 256
+PING, PONG = 114, 115
 
 
 class Noise:
@@ -18,7 +22,7 @@ class Noise:
         heard = [one for node in pool.nodes for one in tap(node, lambda one: len(one.raw) < LONGEST, 600)]
         by_kind = {(one.sender, one.to, *sorted(dict(one.messages))): one for one in heard}
         self.samples = [by_kind[kind] for kind in sorted(by_kind)]
-        self.rounds = 0
+        self.site, self.rounds = site, 0
 
     def extreme(self, message: Message) -> Message:
         kind, payload = message[0], bytearray(message[1])
@@ -35,7 +39,9 @@ class Noise:
         any_one = self.random.choice(self.samples)
         made_up = [(self.rounds % TYPES, bytes(self.random.randrange(48)))]
         datagrams = [own.raw]
-        for messages in own.messages, any_one.messages, made_up:
+        # These name the faulty site's own users, run and term.
+        its = self.random.choice([one for one in self.samples if self.faulty.id in (one.sender, one.to)])
+        for messages in own.messages, any_one.messages, its.messages, made_up:
             changed = [self.extreme(message) for message in messages]
             forged = own._replace(messages=changed, fingerprint=self.random.choice((own.fingerprint, 7)))
             datagrams += [forged.unsealed() + bytes(TAG_BYTES), self.faulty.seal(forged)]
@@ -50,11 +56,26 @@ class Noise:
             return datagram._replace(sent=self.random.choice((-(2**63), -(2**58), 2**59, 2**63 - 1)))
         return datagram
 
+    def answer(self, ping: Datagram) -> None:
+        (node,) = (node for node in self.pool.nodes if id_of(node) == ping.sender)
+        (asked,) = struct.unpack(">q", ping.messages[0][1])
+        said = asked + self.random.choice((-1, 1)) * 10 ** self.random.randrange(8, 17)
+        pong = PONG, struct.pack(">qqQq?", asked, said, ping.boot, 0, True)
+        hand_to(node, self.faulty.seal(self.faulty.to(node, pong)._replace(sent=said)))
+
     def play(self, stop: threading.Event) -> None:
-        while not stop.wait(0.005):
-            for node in self.pool.nodes:
-                hand_to(node, *self.for_node(node))
-            self.rounds += 1
+        with self.site.host.inside():
+            port = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        with port:
+            port.bind((self.site.host.address, self.site.port))
+            while not stop.wait(0.005):
+                for node in (node for node in self.pool.nodes if node is not self.site):
+                    hand_to(node, *self.for_node(node))
+                with suppress(BlockingIOError):
+                    while True:
+                        if (one := parse(port.recv(65536))) and one.messages[0][0] == PING:
+                            self.answer(one)
+                self.rounds += 1
 
 
 class BadDatagrams(FaultTest):
