@@ -77,8 +77,22 @@ void rotate(const Options& options, KeyStep step) {
   });
 }
 
+void warn_of_master_beside(NodeId site, const live::AddressBook& book) {
+  const auto own = book.nodes.find(site);
+  for (const auto& [node, address] : book.nodes) {
+    if (own == book.nodes.end() || node.kind() != NodeKind::kUpper || address.host != own->second.host)
+      continue;
+    fmt::print(
+        "This does NOT shut out the host of {0}, since {1} has `master` there. For that, rotate the keys "
+        "with "
+        "`--without {0},{1}`.\n",
+        site.name(), node.name());
+  }
+}
+
 void revoke(const Options& options) {
-  const std::set<NodeId> sites = nodes_named(options.sites, Pool(options.folder, Pool::Store::kMayBeAway));
+  const Pool pool(options.folder, Pool::Store::kMayBeAway);
+  const std::set<NodeId> sites = nodes_named(options.sites, pool);
   change(options, [&](ops::KeyFile& master) {
     for (const NodeId site : sites) {
       if (site.kind() != NodeKind::kSite)
@@ -86,6 +100,7 @@ void revoke(const Options& options) {
       ++master.revoked[site.index()];
     }
   });
+  for (const NodeId site : sites) warn_of_master_beside(site, pool.book);
 }
 
 ExitStatus show_status(const Options& options) {

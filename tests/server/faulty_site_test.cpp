@@ -4,6 +4,7 @@
 #include "server/small_pool.h"
 #include "server/storage/quota.h"
 #include "server/uplink/soft_store.h"
+#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -54,6 +55,38 @@ TEST_F(SmallPool, ASiteThatWillNotMoveHoldsUpADrainOnlyWhileItHasNowhereToGo) {
   EXPECT_TRUE(duty.has_left());
   EXPECT_THAT(stage.host(kOwner).logged,
               testing::Contains(testing::HasSubstr("site-0, which does not move")));
+}
+
+TEST_F(SmallPool, ABlockThatNoUpperNodeWouldConfirmIsNotHeld) {
+  stage.run_until(millis(20));
+  cell.add(slot_at(stage.now()) + 4, kUser, cell.marks[kUser] = first_seq(generation_of(~Seq{0}) - 1));
+  stage.run_for(millis(10));
+  ASSERT_GT(stage.counter(kOwner, Counter::code_blocks_decoded), 0);
+  EXPECT_EQ(holders(), 0);
+}
+
+/// Server-0 owns sites 0, 3 and 6. Those for which `is_slow` holds report a long queue on the link.
+std::int64_t refusals_behind_a_queue(const std::function<bool(NodeId)>& is_slow) {
+  protocol::Settings settings = fake::small_pool();
+  settings.sites = 9;
+  fake::Stage stage(settings);
+  stage.logging = false;
+  stage.start_all();
+  stage.run_until(millis(20));
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    const bool is_held_up = to.kind() == NodeKind::kSite && is_slow(to);
+    if (is_held_up) stage.deliver(packet, to, millis(1));
+    return !is_held_up;
+  };
+  stage.cell().add(slot_at(millis(30)), kUser, 0, 40);
+  stage.run_until(millis(35));
+  return stage.counter(kOwner, Counter::refused_link);
+}
+
+TEST(LinkQueue, IsNotHiddenByOneSiteThatDeniesIt) {
+  ASSERT_GT(refusals_behind_a_queue([](NodeId /*site*/) { return true; }), 0);
+  const test::OpenBug bug("S567");
+  EXPECT_GT(refusals_behind_a_queue([](NodeId site) { return site != NodeId::site(3); }), 0);
 }
 
 class SharedMemory : public testing::Test {

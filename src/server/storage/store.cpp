@@ -79,6 +79,11 @@ void Store::announce(HeldBlock& block, std::uint64_t digest) {
 }
 
 HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited) {
+  // No upper node takes such a number, so it would be held for ever.
+  if (!can_end(copy.block.seq)) {
+    context_.count(node::Counter::bad_messages);
+    return nullptr;
+  }
   HeldBlock* block = blocks_.find(copy.block);
   if (block != nullptr) {
     // Under BlockCheck::kCrc two servers can pass different bytes. Nothing says which are right, and either
