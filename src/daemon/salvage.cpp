@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "daemon/folder_id.h"
+#include "daemon/spool_places.h"
 #include "live/durable_file.h"
 #include "live/ownership.h"
 #include "spool/format.h"
@@ -42,6 +43,7 @@ Salvage salvage(const fs::path& from, const NodeOptions& heir, const protocol::S
   if (heir.node.index() >= settings.servers) throw InputError("the pool has no " + heir.node.name());
   if (FileDisk::files_in(from).empty())
     throw InputError(from.string() + " has no spool files. Name one server's folder, such as spool/server-0");
+  require_usual_spool_place(heir, epoch);
   const fs::path into = spool_folder(heir);
   const fs::path existing = require_writable_spool(heir);
   FileDisk::make_folder(fs::absolute(into));
@@ -55,6 +57,7 @@ Salvage salvage(const fs::path& from, const NodeOptions& heir, const protocol::S
   if (flock(lock.number(), LOCK_EX | LOCK_NB) != 0)
     throw InputError(heir.node.name() + " is running. Stop it first, and start it again afterwards");
   fs::permissions(into, fs::perms::owner_all);
+  note_spool_place(heir, epoch);
 
   const auto present = FileDisk::files_in(into);
   FileDisk::FileNumber next = present.empty() ? 0 : present.rbegin()->first + 1;

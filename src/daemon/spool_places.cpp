@@ -109,10 +109,10 @@ void make_label(const fs::path& folder) {
 
 class Places {
  public:
-  Places(const NodeOptions& options, const config::Deployment& deployment)
+  Places(const NodeOptions& options, std::int64_t epoch)
       : home_(options.folder),
         spool_(fs::absolute(spool_folder(options))),
-        epoch_(deployment.settings.epoch),
+        epoch_(epoch),
         file_(home_ / (options.node.name() + kSpoolPlacesExtension)),
         here_(place_of(spool_, home_)) {
     if (!here_.mount.empty()) here_.label = read_label(spool_);
@@ -151,6 +151,12 @@ class Places {
     if (troubles_.empty()) return {};
     return fmt::format("{}. If what was there is gone for good, remove {} and any such files",
                        fmt::join(troubles_, "; "), file_.string());
+  }
+  /// Where its last life had the spool, if no life had it here.
+  std::optional<fs::path> usual_instead() const {
+    const auto is_here = [&](const SpoolPlace& place) { return place.is_at(here_); };
+    if (noted_.empty() || std::ranges::any_of(noted_, is_here)) return std::nullopt;
+    return home_ / noted_.back().folder;
   }
   void on_whole(live::WallNanos since) { whole_since_ = since; }
   /// A disk that is swapped under a running node is noted beside the last one, until it has all that this
@@ -262,7 +268,7 @@ class Places {
 
 SpoolClaim claim_spool_place(const NodeOptions& options, const config::Deployment& deployment,
                              live::FileDisk::Options& disk) {
-  const auto places = std::make_shared<Places>(options, deployment);
+  const auto places = std::make_shared<Places>(options, deployment.settings.epoch);
   const std::string trouble = places->trouble();
   disk.may_have_more = !trouble.empty();
   if (disk.may_have_more && options.node.kind() == NodeKind::kUpper)
@@ -277,7 +283,19 @@ SpoolClaim claim_spool_place(const NodeOptions& options, const config::Deploymen
 }
 
 std::string describe_spool_places(const NodeOptions& options, const config::Deployment& deployment) {
-  return Places(options, deployment).trouble();
+  return Places(options, deployment.settings.epoch).trouble();
 }
+
+void require_usual_spool_place(const NodeOptions& options, std::int64_t epoch) {
+  const Places places(options, epoch);
+  const std::optional<fs::path> usual = places.usual_instead();
+  if (!usual) return;
+  if (resolved(*usual) == resolved(spool_folder(options))) throw InputError(places.trouble());
+  throw InputError(fmt::format("{} has its spool in {}, and would not read {}: give --spool {}",
+                               options.node.name(), usual->string(), spool_folder(options).string(),
+                               usual->parent_path().string()));
+}
+
+void note_spool_place(const NodeOptions& options, std::int64_t epoch) { Places(options, epoch).save(); }
 
 }  // namespace ranpool::daemon

@@ -21,4 +21,9 @@ SpoolClaim claim_spool_place(const NodeOptions& options, const config::Deploymen
 /// The trouble that it would find. It writes nothing.
 std::string describe_spool_places(const NodeOptions& options, const config::Deployment& deployment);
 
+/// For one who leaves files for a stopped server. The first throws InputError if the server is known to look
+/// elsewhere. After the second, a start that looks elsewhere tells of them.
+void require_usual_spool_place(const NodeOptions& options, std::int64_t epoch);
+void note_spool_place(const NodeOptions& options, std::int64_t epoch);
+
 }  // namespace ranpool::daemon
