@@ -70,6 +70,16 @@ std::optional<membership::PoolMap> try_pool_map(const std::filesystem::path& fol
   }
 }
 
+/// As when the folder is a copy of the one that the hosts share.
+bool is_behind(const membership::PoolMap& pool_map, const std::vector<Process>& processes) {
+  return std::ranges::any_of(processes, [&](const Process& process) {
+    // No site may hold up the rotation that shuts it out.
+    if (process.nodes.front().kind() == NodeKind::kSite) return false;
+    return std::ranges::any_of(
+        process.claims, [&](const auto& claim) { return claim.second.map_version > pool_map.version(); });
+  });
+}
+
 }  // namespace
 
 std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
@@ -88,9 +98,10 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
   }
   ask_all(processes);
 
+  const bool knows_map = pool_map && !is_behind(*pool_map, processes);
   std::map<NodeId, std::string> behind;
   const auto note_silent = [&](NodeId node, const std::string& why) {
-    if (!pool_map || pool_map->state(node) != membership::State::kOut) behind[node] = why;
+    if (!knows_map || pool_map->state(node) != membership::State::kOut) behind[node] = why;
   };
   for (const Process& process : processes) {
     for (const NodeId node : process.nodes) {
@@ -107,9 +118,11 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
   }
   for (const NodeId node : book.may_join()) {
     if (addresses.contains(node) || unasked.contains(node)) continue;
-    note_silent(node, book.unresolved.contains(node)
-                          ? "has a name that does not resolve"
-                          : "is a spare that may have joined, and the pool map cannot be read");
+    note_silent(node,
+                book.unresolved.contains(node) ? "has a name that does not resolve"
+                : pool_map
+                    ? "is a spare that may have joined, and the nodes have a later pool map than this folder"
+                    : "is a spare that may have joined, and the pool map cannot be read");
   }
   return behind;
 }

@@ -12,8 +12,8 @@ constexpr const char* kVersion = "ranpool_key_version";
 constexpr const char* kRefused = "ranpool_key_file_refused";
 
 std::string line_of(NodeId node, const KeyClaim& claim) {
-  return fmt::format("{} {} {} {:d} {}", node.name(), claim.version, claim.digest, claim.refuses_file,
-                     claim.configuration);
+  return fmt::format("{} {} {} {:d} {} {}", node.name(), claim.version, claim.digest, claim.refuses_file,
+                     claim.configuration, claim.map_version);
 }
 
 // An HMAC under the newest key, since the one that is being replaced may have been stolen. No label of a
@@ -49,10 +49,10 @@ bool KeyClaim::is_proven(NodeId node, const KeyFile& file, const node::Key& nonc
 }
 
 std::string write_key_claims(const std::vector<KeyReport>& reports, std::uint32_t configuration,
-                             const node::Key& nonce) {
+                             std::int64_t map_version, const node::Key& nonce) {
   std::string page;
   for (const auto& [node, file, refuses_file] : reports) {
-    const KeyClaim claim{file.version, file.digest(), refuses_file, configuration};
+    const KeyClaim claim{file.version, file.digest(), refuses_file, configuration, map_version};
     page += fmt::format("{} {}\n", line_of(node, claim), proof_of(node, claim, file, nonce));
   }
   return page;
@@ -63,7 +63,7 @@ std::map<NodeId, KeyClaim> read_key_claims(const std::string& page) {
   std::istringstream in(page);
   std::string name;
   for (KeyClaim claim; in >> name >> claim.version >> claim.digest >> claim.refuses_file >>
-                       claim.configuration >> claim.proof;) {
+                       claim.configuration >> claim.map_version >> claim.proof;) {
     if (const std::optional<NodeId> node = NodeId::parse(name)) claims[*node] = claim;
   }
   return claims;

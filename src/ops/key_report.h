@@ -29,6 +29,7 @@ struct KeyClaim {
   std::string digest;
   bool refuses_file = false;
   std::uint32_t configuration = 0;
+  std::int64_t map_version = 0;
   std::string proof = {};
 
   /// Whether a holder of that file has made it, for this nonce.
@@ -37,7 +38,7 @@ struct KeyClaim {
 
 void add_key_metrics(const std::vector<KeyReport>& reports, std::vector<prometheus::MetricFamily>& families);
 std::string write_key_claims(const std::vector<KeyReport>& reports, std::uint32_t configuration,
-                             const node::Key& nonce);
+                             std::int64_t map_version, const node::Key& nonce);
 std::map<NodeId, KeyClaim> read_key_claims(const std::string& page);
 
 }  // namespace ranpool::ops

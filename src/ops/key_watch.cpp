@@ -126,7 +126,12 @@ void KeyWatch::look(live::News& news) {
 std::vector<KeyReport> KeyWatch::reports() const {
   std::vector<KeyReport> all;
   all.reserve(sources_.size());
-  for (const Source& source : sources_) all.push_back({source.node, source.taken, !source.refusal.empty()});
+  const std::scoped_lock lock(mutex_);
+  for (const Source& source : sources_) {
+    const bool is_old =
+        source.node.kind() != NodeKind::kSite && withdrawals_.without_them(source.taken) != source.taken;
+    all.push_back({source.node, source.taken, is_old || !source.refusal.empty()});
+  }
   return all;
 }
 

@@ -142,7 +142,9 @@ class MetricsServer::Collector {
     const std::optional<node::Key> nonce = node::key_from_hex(query);
     if (!nonce) return {"this page is for `ranpool keys`, which sends a nonce\n", false};
     const std::scoped_lock lock(mutex_);
-    return {write_key_claims(keys_, configuration_, *nonce)};
+    const std::int64_t map_version =
+        nodes_.empty() ? 0 : nodes_.front().counters->get(node::Counter::map_version);
+    return {write_key_claims(keys_, configuration_, map_version, *nonce)};
   }
 
   std::vector<prometheus::MetricFamily> collect() const {

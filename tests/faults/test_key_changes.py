@@ -1,6 +1,7 @@
 """The master key is rotated, and a site's revoked, while the pool serves."""
 
 import http.server
+import shutil
 import socketserver
 import threading
 
@@ -271,6 +272,35 @@ class KeyChanges(FaultTest):
         self.assertEqual(server.metric("datagrams_in_total"), heard)
         hand_out(pool, *pool.nodes)
         pool.expect("it is ready", lambda: server.get("/readyz")[0] == 200)
+
+    def test_revocation_from_an_older_copy_of_the_keys_undoes_none(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=3))
+        office, (first, second) = pool.servers + pool.uppers, pool.sites[1:]
+        shutil.copytree(KEYS, "backup")
+        keys(pool, "revoke", first.name)
+        hand_out(pool, *office)
+        pool.expect("it hears nobody", lambda: first.get("/readyz")[0] == 503)
+        shutil.copytree("backup", KEYS, dirs_exist_ok=True)
+        keys(pool, "revoke", second.name)
+        copy_to(*office)
+        pool.expect("all say that it is old", lambda: all(node.metric("key_file_refused") for node in office))
+        self.expect_refusal(pool, "status", BEHIND, "server-0 has version 1, and refuses its file")
+        self.expect_unheard(pool, first)
+        keys(pool, "revoke", first.name)
+        hand_out(pool, *office)
+
+    def test_copy_of_a_shared_folder_overlooks_no_joined_spare(self) -> None:
+        pool = Pool(servers=2, sites=2, spare_sites=1)
+        spare, shared = pool.sites[1], shutil.copytree(pool.folder, pool.folder.with_name("shared"))
+        for node in pool.nodes:
+            node.folder = shared
+        self.with_own_keys(pool)
+        pool.command("add", f"{spare.name}={spare.address}", "--shared", on=pool.upper)
+        pool.start(spare)
+        pool.serve(50, spare)
+        keys(pool, "stage")
+        hand_out(pool, *pool.servers, pool.upper, pool.site)
+        self.expect_refusal(pool, "switch", REFUSED, "site-1 is a spare that may have joined")
 
     def test_copied_answers_bring_no_step_of_a_rotation(self) -> None:
         pool = self.with_own_keys(Pool())
