@@ -67,8 +67,18 @@ std::vector<live::Port*> Attachment::open_ports(node::Counters& counters, const 
   // Under DPDK the address serves only for metrics, and the card is DPDK's.
   if (const auto interface = live::Interface::with(own); interface && !card_ && !own.is_loopback())
     card_ = std::make_unique<live::Interface>(*interface);
+  live::PathProbe::Options probing = probe_options();
+  if (const NodeKind kind = options_->node.kind(); kind == NodeKind::kServer || kind == NodeKind::kUpper) {
+    using node::Counter;
+    const bool may_need_one = kind == NodeKind::kServer && book_->names.contains(options_->node);
+    probing.detours.emplace(
+        routes_, own, [&counters, may_need_one, before = counters.get(Counter::replaced)] {
+          return may_need_one && counters.get(Counter::replaced) > before &&
+                 (counters.get(Counter::held_blocks) > 0 || counters.get(Counter::spool_bytes) > 0);
+        });
+  }
   // On a server that is the heartbeats' queue, which no site waits for.
-  probe_ = std::make_unique<live::PathProbe>(*ports.back(), probe_options(), keys, counters);
+  probe_ = std::make_unique<live::PathProbe>(*ports.back(), std::move(probing), keys, counters);
   ports.back() = probe_.get();
   return ports;
 }

@@ -9,6 +9,8 @@
 namespace ranpool::daemon {
 
 std::filesystem::path folder_id_file(const std::filesystem::path& folder, NodeId node);
+/// 0 if the folder has none. Throws std::system_error.
+node::FolderId read_folder_id(const std::filesystem::path& folder, NodeId node);
 /// Draws and saves one if the folder has none. Throws std::system_error if it can neither read nor save one.
 node::FolderId keep_folder_id(const std::filesystem::path& folder, NodeId node);
 

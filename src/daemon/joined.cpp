@@ -32,7 +32,8 @@ membership::PoolMap read_joined(const fs::path& file, const protocol::Settings& 
   }
 }
 
-// The map, and a node that shares the folder, may have a later configuration.
+}  // namespace
+
 protocol::Settings largest_like(const protocol::Settings& settings) {
   using protocol::Settings;
   return {.epoch = settings.epoch,
@@ -40,8 +41,6 @@ protocol::Settings largest_like(const protocol::Settings& settings) {
           .servers = Settings::kMaxServers,
           .uppers = Settings::kMaxUppers};
 }
-
-}  // namespace
 
 std::map<NodeId, live::Address> saved_addresses(const fs::path& folder, const protocol::Settings& settings) {
   if (!fs::exists(folder / kJoinedFile)) return {};

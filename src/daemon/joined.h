@@ -23,4 +23,7 @@ void save_joined(const std::filesystem::path& folder, NodeId self, const members
 std::map<NodeId, live::Address> saved_addresses(const std::filesystem::path& folder,
                                                 const protocol::Settings& settings);
 
+/// To read a map with, since it may be of a later configuration.
+protocol::Settings largest_like(const protocol::Settings& settings);
+
 }  // namespace ranpool::daemon

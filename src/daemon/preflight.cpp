@@ -11,6 +11,7 @@
 #include "daemon/applied.h"
 #include "daemon/attachment.h"
 #include "daemon/folder.h"
+#include "daemon/folder_id.h"
 #include "daemon/joined.h"
 #include "daemon/spool_folder.h"
 #include "daemon/spool_places.h"
@@ -62,13 +63,45 @@ bool has_left(NodeId spare, live::Address address, const fs::path& folder,
   }
 }
 
-bool is_running(live::Address on_this_host) {
+std::error_code failure_to_bind(live::Address address) {
   try {
-    const live::Socket socket(on_this_host);
-    return false;
+    const live::Socket socket(address);
+    return {};
   } catch (const std::system_error& error) {
-    return error.code() == std::errc::address_in_use;
+    return error.code();
   }
+}
+
+bool is_running(live::Address on_this_host) {
+  return failure_to_bind(on_this_host) == std::errc::address_in_use;
+}
+
+bool is_retired(const NodeOptions& options, const protocol::Settings& settings) try {
+  const auto store = membership::open_store(options.folder);
+  return pool_map_of(*store, store->read({}), largest_like(settings))
+      .is_retired(options.node, read_folder_id(options.folder, options.node));
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+/// Where a node listens that is listed by name. A server whose name has gone to its replacement still has
+/// blocks to hand over.
+live::Address address_by_name(const live::AddressBook& book, const NodeOptions& options,
+                              const protocol::Settings& settings) {
+  const live::Address named = book.nodes.at(options.node);
+  if (is_own(named) || failure_to_bind(named) != std::errc::address_not_available) return named;
+  const std::string cause = fmt::format("{} is listed as '{}', which is {} and not on this host",
+                                        options.node.name(), book.names.at(options.node), named.text());
+  const bool is_server = options.node.kind() == NodeKind::kServer;
+  const std::string advice = is_server ? "`ranpool salvage` any files in " + spool_folder(options).string()
+                                       : "keep its state while an upper node lacks blocks";
+  // The name may be about to point here.
+  if (!is_retired(options, settings)) {
+    throw std::runtime_error(
+        fmt::format("{}. Point the name here, or if this host was replaced, {}", cause, advice));
+  }
+  if (!is_server) throw ReplacedError(fmt::format("{}. It has been replaced: {}", cause, advice));
+  return {live::own_host_towards(named), named.port};
 }
 
 std::string describe_store(const NodeOptions& options, const protocol::Settings& settings) {
@@ -159,6 +192,8 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   // A start does not wait for the map. It ends if the map then shows that the node has moved.
   add_joined(book, options.folder, deployment.settings, options.node,
              [&](live::Address saved) { return !is_dry_run && is_own(saved) && !is_running(saved); });
+  if (!is_dry_run && book.names.contains(options.node))
+    book.nodes[options.node] = address_by_name(book, options, deployment.settings);
   require_one_domain(book, deployment.settings, options);
   return book;
 }

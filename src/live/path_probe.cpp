@@ -46,7 +46,12 @@ PathProbe::PathProbe(Port& port, Options options, const node::HeldKeys& keys, no
 }
 
 std::span<const Received> PathProbe::receive() {
-  if (const WallNanos now = monotonic_now(); now >= next_round_ && count_ > 0) {
+  const WallNanos now = monotonic_now();
+  if (now >= next_detours_ && options_.detours) {
+    next_detours_ = now + Detours::kBetweenRequests;
+    keep_detours();
+  }
+  if (now >= next_round_ && count_ > 0) {
     next_round_ = now + options_.interval;
     send_round();
   }
@@ -59,15 +64,30 @@ std::span<const Received> PathProbe::receive() {
   return rest_;
 }
 
+node::Envelope PathProbe::envelope_to(NodeId peer) const {
+  return {.from = options_.self,
+          .to = peer,
+          .sent = rounds_,
+          .shard = peer.kind() == NodeKind::kServer ? options_.server_queue : std::uint8_t{0}};
+}
+
+void PathProbe::keep_detours() {
+  const std::optional<Detours::Request> request = options_.detours->tick(read_clocks());
+  if (!request) return;
+  for (const Peer& peer : std::span(peers_.data(), count_)) {
+    if (peer.id.kind() == NodeKind::kSite) continue;
+    send_probe(Kind::kDetour, envelope_to(peer.id), 0,
+               MutableBytes(memory_).first(kSmallBytes + request->size()), *request);
+    port_->flush();
+  }
+}
+
 void PathProbe::send_round() {
   // Processes start at different peers, so that each host is soon visited by some.
   const std::size_t index = (rounds_++ / kRounds + options_.self.index()) % count_;
   const NodeId peer = peers_[index].id;
   const bool to_server = peer.kind() == NodeKind::kServer;
-  const node::Envelope envelope{.from = options_.self,
-                                .to = peer,
-                                .sent = rounds_,
-                                .shard = to_server ? options_.server_queue : std::uint8_t{0}};
+  const node::Envelope envelope = envelope_to(peer);
   const std::uint8_t faults = peers_[index].faults();
   auto next_bytes = [rest = MutableBytes(memory_)](std::size_t size) mutable {
     return std::exchange(rest, rest.subspan(size)).first(size);
@@ -84,18 +104,18 @@ void PathProbe::send_round() {
     to_pair.also_to = next.kind() == NodeKind::kServer ? next : options_.peers.front();
     send_probe(Kind::kGroup, to_pair, faults, next_bytes(kSmallBytes));
   }
-  send_probe(Kind::kLast, envelope, faults, next_bytes(kSmallBytes + settings_.size()));
+  send_probe(Kind::kLast, envelope, faults, next_bytes(kSmallBytes + settings_.size()), settings_);
   port_->flush();
 }
 
 void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults,
-                           MutableBytes memory) {
+                           MutableBytes memory, Bytes body) {
   node::write_envelope(envelope, memory);
   const auto payload = static_cast<std::uint16_t>(node::messages_of(memory).size() - kHeaderBytes);
   WireWriter writer(&memory[node::kEnvelopeBytes]);
   writer.put(kRevision, kProbeType, payload, static_cast<std::uint8_t>(kind), faults, std::uint8_t{0},
              static_cast<std::uint8_t>(parts_of(options_.full_bytes)));
-  if (kind == Kind::kLast) std::ranges::copy(settings_, writer.at());
+  std::ranges::copy(body, writer.at());
   if (!sealer_.seal(memory)) return;
   port_->send(envelope, memory);
   counters_->add_shared(node::Counter::probes_out, 1);
@@ -129,16 +149,24 @@ bool PathProbe::take(const Received& received) {
   const Bytes datagram = received.datagram;
   const std::optional<node::Envelope> envelope = sealer_.open(datagram);
   if (!envelope) return false;
-  Peer* found = envelope->to == options_.self ? find(envelope->from) : nullptr;
+  if (envelope->to != options_.self) return true;
+  const Bytes payload = node::messages_of(datagram).subspan(kHeaderBytes);
+  if (static_cast<Kind>(payload[0]) == Kind::kDetour) {
+    if (options_.detours)
+      options_.detours->on_request(envelope->from, payload.subspan(kFieldBytes), read_clocks());
+    return true;
+  }
+  Peer* found = find(envelope->from);
   if (found == nullptr || !is_fresh(*found, *envelope, received.arrived)) return true;
   Peer& peer = *found;
-  const Bytes payload = node::messages_of(datagram).subspan(kHeaderBytes);
   ++heard_;
   peer.heard_in = rounds_.load();
   peer.told = payload[1];
   switch (static_cast<Kind>(payload[0])) {
     case Kind::kFull:
       peer.since_full = peer.congested = 0;
+      break;
+    case Kind::kDetour:
       break;
     case Kind::kGroup:
       peer.since_group = 0;

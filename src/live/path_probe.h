@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "live/detours.h"
 #include "live/port.h"
 #include "node/counters.h"
 #include "node/seal.h"
@@ -39,6 +40,8 @@ class PathProbe final : public Port {
     std::vector<std::uint32_t> settings = {};
     /// For so many more peers, which were added to the pool later, and show themselves by their probes.
     std::size_t room = 0;
+    /// Of a server or an upper node. Their requests go as probes too.
+    std::optional<Detours> detours = {};
   };
 
   enum Fault : std::uint8_t { kNarrow = 1, kNoMulticast = 2, kCongested = 4 };
@@ -72,7 +75,7 @@ class PathProbe final : public Port {
   void discard() override { port_->discard(); }
 
  private:
-  enum class Kind : std::uint8_t { kLast, kFull, kGroup, kPart };
+  enum class Kind : std::uint8_t { kLast, kFull, kGroup, kPart, kDetour };
   /// One start of a peer.
   struct Start {
     Boot boot = 0;
@@ -102,8 +105,11 @@ class PathProbe final : public Port {
 
   /// Null if it is new, and there is no room.
   Peer* find(NodeId id);
+  node::Envelope envelope_to(NodeId peer) const;
   void send_round();
-  void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory);
+  void keep_detours();
+  void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory,
+                  Bytes body = {});
   /// False if it is no probe.
   bool take(const Received& received);
   /// Whether it is of the round that its sender is in.
@@ -121,6 +127,7 @@ class PathProbe final : public Port {
   std::vector<std::uint8_t> memory_;
   std::vector<Received> rest_;
   WallNanos next_round_ = 0;
+  WallNanos next_detours_ = 0;
   std::atomic<std::int64_t> rounds_ = 0;
   std::atomic<std::int64_t> heard_ = 0;
   std::mutex stranger_lock_;

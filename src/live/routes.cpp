@@ -6,6 +6,8 @@
 namespace ranpool::live {
 namespace {
 
+std::mutex changing;
+
 // A container's loopback may have a small MTU.
 bool is_on_roomy_loopback(const AddressBook& book) {
   return !book.nodes.empty() && book.nodes.begin()->second.is_loopback() &&
@@ -81,14 +83,29 @@ Routes::Entry Routes::entry_for(Address address, NodeKind kind) const {
 }
 
 void Routes::join(NodeId spare, Address address) {
-  static std::mutex joining;
-  const std::scoped_lock lock(joining);
-  const Destination reserved = reserved_for(spare);
-  const Destination last = direct(spare);
+  const std::scoped_lock lock(changing);
+  if (const auto diverted = diverted_.find(spare); diverted != diverted_.end()) {
+    diverted->second = address;
+  } else {
+    lead_to(spare, address);
+  }
+}
+
+void Routes::divert(NodeId node, std::optional<Address> address) {
+  const std::scoped_lock lock(changing);
+  if (direct(node) == kNowhere) return;
+  const auto usual = diverted_.try_emplace(node, Address::of(addresses_[direct(node)].native)).first;
+  lead_to(node, address.value_or(usual->second));
+  if (!address) diverted_.erase(usual);
+}
+
+void Routes::lead_to(NodeId node, Address address) {
+  const Destination reserved = reserved_for(node);
+  const Destination last = direct(node);
   if (reserved == kNowhere || (last != kNowhere && Address::of(addresses_[last].native) == address)) return;
   const Destination next = last == reserved ? last + 1 : reserved;
-  addresses_[next] = entry_for(address, spare.kind());
-  by_kind_[static_cast<std::size_t>(spare.kind())][spare.index()].store(next, std::memory_order_release);
+  addresses_[next] = entry_for(address, node.kind());
+  by_kind_[static_cast<std::size_t>(node.kind())][node.index()].store(next, std::memory_order_release);
 }
 
 std::optional<Address> Routes::group_of(const node::Envelope& envelope) const {

@@ -26,6 +26,8 @@ class Routes {
   /// Gives an address to a spare, or to a node that the book lists by name. From any threads, while others
   /// send.
   void join(NodeId spare, Address address);
+  /// Sends what is for such a node elsewhere, until it is called without an address. From any threads too.
+  void divert(NodeId node, std::optional<Address> address);
 
   /// The switch, which copies to both receivers, or else each receiver. Either may be kNowhere.
   std::array<Destination, 2> first_hops(const node::Envelope& envelope) const;
@@ -56,6 +58,7 @@ class Routes {
     bool has_shards;
   };
 
+  void lead_to(NodeId node, Address address);
   Destination reserved_for(NodeId node) const;
   Entry entry_for(Address address, NodeKind kind) const;
 
@@ -66,6 +69,8 @@ class Routes {
   std::map<NodeId, Destination> reserved_;
   /// By kind: the first node that the book lacks, and its first entry. Those of the later ones follow.
   std::array<std::pair<int, Destination>, 4> room_{};
+  /// With the address that each goes back to.
+  std::map<NodeId, Address> diverted_;
   int servers_ = 0;  ///< in the book
   bool bundles_to_servers_;
   Destination switch_ = kNowhere;

@@ -146,14 +146,30 @@ bool Socket::follow_interface() {
   return true;
 }
 
-std::optional<int> mtu_towards(Address address) {
-  const Socket probe(Descriptor(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")));
+namespace {
+
+std::optional<Socket> socket_towards(Address address) {
+  Socket probe(Descriptor(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")));
   const sockaddr_in native = address.native();
   if (connect(probe.number(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0)
     return std::nullopt;
+  return probe;
+}
+
+}  // namespace
+
+std::uint32_t own_host_towards(Address address) {
+  const std::optional<Socket> probe = socket_towards(address);
+  if (!probe) throw std::system_error(std::make_error_code(std::errc::network_unreachable), address.text());
+  return probe->address().host;
+}
+
+std::optional<int> mtu_towards(Address address) {
+  const std::optional<Socket> probe = socket_towards(address);
+  if (!probe) return std::nullopt;
   // The route's figure may be one that a router once reported, which our sockets ignore.
   const std::optional<Interface> card = Interface::towards(address);
-  return std::max(option<int>(probe.number(), IP_MTU, IPPROTO_IP), card ? card->mtu() : 0);
+  return std::max(option<int>(probe->number(), IP_MTU, IPPROTO_IP), card ? card->mtu() : 0);
 }
 
 void Socket::accept_trains() const { set_option(number(), UDP_GRO, 1, IPPROTO_UDP); }

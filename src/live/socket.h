@@ -32,6 +32,8 @@ struct Address {
 
 /// What this host can send there in one packet, if it has a route. It sends nothing.
 std::optional<int> mtu_towards(Address address);
+/// The host's address from which it would send there. Throws std::system_error.
+std::uint32_t own_host_towards(Address address);
 
 /// A bound UDP socket that never blocks, and whose packets are never fragmented. Any threads may use it at
 /// once.

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "live/clock.h"
+#include "live/routes.h"
+
+namespace ranpool::live {
+
+/// A server that was replaced by pointing its name elsewhere hears nobody, and so could hand over nothing.
+/// While it has blocks, it asks the servers and upper nodes to answer at its own address. They go back to the
+/// name soon after its last request, however it ends. One thread uses it.
+class Detours {
+ public:
+  static constexpr WallNanos kBetweenRequests = kWallSecond / 10;
+  static constexpr WallNanos kLease = 5 * kBetweenRequests;
+  /// A peer that has restarted knows a replay only by its date.
+  static constexpr WallNanos kOldestRequest = 60 * kWallSecond;
+  using Request = std::array<std::uint8_t, 16>;
+
+  /// `routes` outlives it.
+  Detours(Routes& routes, Address own, std::function<bool()> needs_one)
+      : routes_(&routes), own_(own), needs_one_(std::move(needs_one)) {}
+
+  /// Ends those that have lapsed. Returns a request if this node is to send one now.
+  std::optional<Request> tick(Instant now);
+  void on_request(NodeId from, Bytes request, Instant now);
+
+ private:
+  struct Lease {
+    Address address;
+    WallNanos end = 0;
+  };
+
+  Routes* routes_;
+  Address own_;
+  std::function<bool()> needs_one_;
+  std::map<NodeId, Lease> leases_;
+  std::map<Address, WallNanos> newest_;  ///< of each host's requests
+};
+
+}  // namespace ranpool::live
