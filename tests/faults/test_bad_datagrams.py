@@ -100,7 +100,9 @@ class BadDatagrams(FaultTest):
         for node in pool.running():
             counters = node.metrics()
             self.assertLess(abs(counters["clock_correction_seconds"]), 0.1, node)
-            self.assertTrue(counters["rejected_datagrams_total"] and counters["replayed_datagrams_total"], node)
+            self.assertTrue(
+                counters["rejected_datagrams_total"] and counters["replayed_datagrams_total"], node
+            )
 
     def test_bad_datagrams_cost_other_sites_nothing_with_shared_storage(self) -> None:
         pool = Pool(sites=3, uppers=2, etcd=True)

@@ -247,12 +247,11 @@ class KeyChanges(FaultTest):
         """A server is off through those commands, and starts with its old file. So does site-1."""
         pool = self.with_own_keys(Pool(sites=2, etcd=True))
         etcd, off = pool.etcd, [pool.servers[0], pool.sites[1]]
-        assert etcd
         pool.kill(*off)
         for step in steps:
             keys(pool, *step)
             hand_out(pool, *pool.running())
-        pool.allow(3, lambda: etcd.text("/withdrawn-keys"))
+        pool.allow(3, lambda: etcd and etcd.text("/withdrawn-keys"))
         pool.start(off[0])
         pool.until("it runs", off[0].metrics)
         pool.allow(3, lambda: "its key file is old" in off[0].log())

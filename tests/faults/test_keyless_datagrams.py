@@ -42,8 +42,8 @@ class KeylessDatagrams(FaultTest):
         pool.start(*nodes)
         pool.until("all run", lambda: all(node.metric("datagrams_in_total") for node in nodes))
         for node in nodes:
-            forged = Datagram(id_of(gone), id_of(node), 1, fingerprint, 0, 0, []).unsealed() + bytes(TAG_BYTES)
-            hand_to(node, forged, forged)
+            forged = Datagram(id_of(gone), id_of(node), 1, fingerprint, 0, 0, []).unsealed()
+            hand_to(node, *[forged + bytes(TAG_BYTES)] * 2)
         pool.expect("they say so, and run on", lambda: all("claim to be" in node.log() for node in nodes))
         pool.expect_service()
         self.assertEqual([node for node in nodes if (node.folder / "shared-hosts.json").exists()], [])
@@ -58,7 +58,9 @@ class KeylessDatagrams(FaultTest):
     def expect_no_sign_of_life(self, is_wanted: Callable[[Datagram], object]) -> None:
         pool = self.serving(Pool())
         server = pool.servers[0]
-        old = tap(server, lambda one: one.to == id_of(server) and len(one.raw) < LONGEST_WHOLE and is_wanted(one))
+        old = tap(
+            server, lambda one: one.to == id_of(server) and len(one.raw) < LONGEST_WHOLE and is_wanted(one)
+        )
         pool.kill(pool.site)
         pool.start()
         pool.serve()

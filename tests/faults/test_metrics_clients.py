@@ -54,7 +54,9 @@ class MetricsClients(FaultTest):
         address = server.host.address, server.port
         scrape = self.enterContext(socket.create_connection(address, pool.patience_s))
         with pool.site.host.inside():
-            crowd = [self.enterContext(socket.create_connection(address, pool.patience_s)) for _ in range(200)]
+            crowd = [
+                self.enterContext(socket.create_connection(address, pool.patience_s)) for _ in range(200)
+            ]
         self.assertEqual(crowd[0].recv(1), b"")
         scrape.send(b"GET /healthz HTTP/1.1\r\n\r\n")
         self.assertIn(b"HTTP/1.1", scrape.recv(100))

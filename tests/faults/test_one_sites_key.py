@@ -55,7 +55,9 @@ class OneSitesKey(FaultTest):
     def store_writes(self, pool: Pool) -> int:
         """Each turn is one."""
         assert pool.etcd
-        return sum(map(int, re.findall(r'"number": ?(\d+)', pool.etcd.text(f"/turns/{pool.epoch_s * 10**9}"))))
+        return sum(
+            map(int, re.findall(r'"number": ?(\d+)', pool.etcd.text(f"/turns/{pool.epoch_s * 10**9}")))
+        )
 
     def test_removed_sites_runs_fill_no_store(self) -> None:
         pool = self.serving(Pool(sites=2, etcd=True))
