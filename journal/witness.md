@@ -21,6 +21,8 @@ These schedules destroy copies and restore applications on purpose. 569,030 bloc
 
 ## An audit of the excuses
 
+These hid a real loss, and 0.7.1 [deleted them](warrants.md#the-search).
+
 The verdict has five excuses for a loss with no page. Two belong to the block itself: when it was acknowledged, its site was a replaced one that the upper node did not hear, or could reach a replaced server. Both are assumption 2.
 The other three are wide, since each covers a whole stretch or schedule: a replaced server will return; a site is sealed and is rolled back; an upper node is restored and is cut off from the store.
 With those three taken out, 8,000 schedules from seed 91200000 had no silent loss, and 6,687 blocks were still excused. So the wide excuses hide very little, and nearly all that is excused was acknowledged by a host that was cut off and then destroyed.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -20,12 +19,18 @@ class MemoryAge {
   MemoryAge(const MemoryAge&) = delete;
   MemoryAge& operator=(const MemoryAge&) = delete;
 
-  std::atomic<std::uint64_t>& word() const {
-    return *reinterpret_cast<std::atomic<std::uint64_t>*>(memory_.bytes().data());
-  }
+  std::atomic<std::uint64_t>& word() const { return stored().word; }
 
  private:
+  struct Stored {
+    std::atomic<std::uint64_t> word;
+    std::atomic<std::uint64_t> stamp;  ///< of the file, so that a word which was put back too counts as lost
+  };
+
+  Stored& stored() const { return *reinterpret_cast<Stored*>(memory_.bytes().data()); }
+
   std::string name_;
+  live::Descriptor file_;
   live::Mapping memory_;
 };
 

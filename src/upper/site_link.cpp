@@ -12,6 +12,8 @@ constexpr Slot kEchoSlots = 4;
 constexpr Slot kWantSlots = 8;
 // A site that is removed while it runs has this long to drain.
 constexpr Slot kSilentSlots = slot_at(millis(100));
+// Shorter than an operator takes to drain and restart a server.
+constexpr Slot kAwaySlots = slot_at(millis(20));
 // So that a site which starts with the pool has all servers in its first roll.
 constexpr Slot kServersPatience = slot_at(millis(15));
 
@@ -323,7 +325,7 @@ void SiteLink::tick(std::int64_t& questions) {
   if (!alarm_.are_earlier_settled() || (present != nullptr && !present->is_settled)) {
     roll_.follow_drains(!warrantor_.is_held() && warrantor_.is_stored());
     // Its own roll still has that server, which may be called back, serve it and restart unheard.
-    if (silence() >= kSilentSlots && warrantor_.is_held() && roll_.has_drained() &&
+    if (silence() >= kAwaySlots && warrantor_.is_held() && roll_.has_drained() &&
         alarm_.ask_whether_gone(silence()))
       warrantor_.withdraw();
   }

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, open_bug
 
 # A doubt pages after a second.
 PAGE_S = 1.1
@@ -78,7 +78,7 @@ class FalseAlarms(FaultTest):
         pool.stop(pool.upper)
         self.expect_clean_ends(pool)
 
-    def test_two_servers_are_retired_while_a_site_and_its_upper_node_are_off(self) -> None:
+    def retire_two_servers_unheard(self) -> Pool:
         pool = self.serving(Pool(servers=4, etcd=True))
         pool.power_off(pool.site)
         pool.stop(pool.upper)
@@ -87,7 +87,14 @@ class FalseAlarms(FaultTest):
             pool.allow(0.3)
             pool.command("remove", server)
             pool.stop(server)
-        self.expect_a_page_that_does_not_say_lost(pool)
+        return pool
+
+    def test_two_servers_are_retired_while_a_site_and_its_upper_node_are_off(self) -> None:
+        self.expect_a_page_that_does_not_say_lost(self.retire_two_servers_unheard())
+
+    @open_bug("W412")
+    def test_two_servers_are_retired_unheard_and_nothing_pages(self) -> None:
+        self.expect_clean_ends(self.retire_two_servers_unheard())
 
     def test_site_is_added_beside_two_drained_and_stopped_servers(self) -> None:
         pool = self.serving(Pool(servers=4, sites=2, spare_sites=1, etcd=True))

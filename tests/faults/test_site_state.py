@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from harness import FaultTest, Pool, edit, now, run
+from harness.host import overwrite
 
 STATE = "node-state"
 
@@ -134,6 +135,24 @@ class SiteState(FaultTest):
     def test_whole_host_is_written_back_in_place(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         roll_back(pool, b"", *(path for path in pool.site.folder.iterdir() if path.is_file()))
+
+    def test_old_state_is_written_back_together_with_its_age(self) -> None:
+        pool = self.serving(Pool(settings={"history.mb": "off"}))
+        assert pool.site.process
+        pool.power_off(pool.upper)
+        pool.pause(pool.site)
+        mapped = Path(f"/proc/{pool.site.process.pid}/maps").read_text().split()
+        (age,) = (Path(word) for word in mapped if word.endswith(".age"))
+        old = {path: path.read_bytes() for path in [*pool.site.host.memory.iterdir(), age]}
+        pool.resume(pool.site)
+        pool.serve()
+        pool.kill(pool.site)
+        pool.destroy(*pool.servers)
+        for path, content in old.items():
+            overwrite(path, content)
+        pool.start()
+        pool.expect_service()
+        pool.expect("a loss cannot be ruled out", lambda: pool.upper.metric("runs_in_doubt"))
 
     def test_site_on_a_slow_disk_is_killed_again_and_again(self) -> None:
         pool = self.use(Pool())

@@ -1,0 +1,13 @@
+# W412: servers that are retired while a site and its upper node are off page for no loss
+
+**Status:** open
+
+**Found by** a model that checked its own record on real processes, as [W46](W46-drains-while-the-upper-node-is-away.md).
+
+**How it showed.** A site had lost power, and its upper node was stopped. Two servers were drained, removed and stopped. `RanpoolLossNotRuledOut` then stood until it was accepted. Nothing was lost, and nothing was called lost.
+
+**Cause.** A drain counts only for the boot that drained, and only the server's own word to the upper node names that ([L409](L409-later-drain-hides-a-loss.md)).
+
+**Fix.** None, for lack of time. The map could keep the boot and the time of each drain.
+
+**Test.** `faults.two_servers_are_retired_unheard_and_nothing_pages`, which is marked as open.

@@ -1,0 +1,37 @@
+# What no pool can tell
+
+[Guarantees](../docs/guarantees.md) keeps a few exceptions. Each has two histories here that need different answers, and in which every node that is left sees the same. A model wrote these proofs.
+
+Two of them rest on a premise, **service**: a site and two failure domains go on acknowledging blocks while the upper nodes and the map's store are away. A lease from the store would end both exceptions. It would also make each outage of the store an outage of every cell.
+
+## Storage that returns an entry without its block
+
+In one history the application keeps a block. In the other it loses the block and keeps its entry. The pool reads only entries, which are the same in both.
+
+## A site that was given up, with two servers that cannot learn it
+
+A site and two servers are cut from the store and from the site's present upper node. In history A those are merely down. In B the operator has removed or replaced all three, or has accepted the page for them. The three receive the same in both. By service they acknowledge in A, and so they do in B.
+
+Then all three are destroyed. In C they were destroyed when the cut began, and acknowledged nothing. The rest of the pool receives the same in B and C, and only B has lost blocks. It could page in both, but that page is the one that the operator has already answered.
+
+If they are reconnected first, their blocks come as recovered, even after a settled end: in C that end was right. A store that has gone back, and a replaced upper node that cannot reach the store, tell the servers what they would tell them in A, so they count as a cut.
+
+## A second host of a server that nobody who is left has heard
+
+In history A a site and server 1 lose power and their disks, while server 0 runs on and holds nothing. No block is lost, and one domain's failure must not page. In B a second host with server 0's name and key acknowledged a block with server 1, and is destroyed with them. It never wrote a folder of its own to the store, as when it runs from a copy of the first one's disk. Server 0, the store and the upper node receive the same in both.
+
+The site could refuse every boot that the ledger has not recorded. But to the site, B is a restart of server 0 while the upper node is away, and service needs that ACK.
+
+## A site's host goes back with its memory
+
+In history A a site's virtual machine is paused, both holders lose their disks, and it goes on. In B it was saved at that moment, acknowledged more, and was put back after the holders' loss, all while the upper node was away. Every bit that is left is the same, so whatever pages in B pages after each such pause in A. There the third copies have lost nothing.
+
+State that is put back as files is [told apart](bugs/L406-old-state-serves-at-once.md).
+
+## Every disk and the store are lost
+
+If the sites' memory goes too, every bit equals that of a pool which has not yet started, and a first start must not page.
+
+## A blackout of every host
+
+This one pages, so only the loss needs a reason. An ACK is due 2 ms after its slot. No bound holds for a disk's sync, and the product promises that nothing waits for a disk. So at its ACK a block may be only in memory, and a blackout at that instant leaves no copy.
