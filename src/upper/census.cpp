@@ -6,7 +6,8 @@ namespace {
 using protocol::Held;
 
 constexpr Slot kShortestWait = 4;
-// A round that has asked again after this long begins anew, so that no answer is old.
+// A round that has got no further, and has asked again after this long, begins anew, so that no answer is
+// old.
 constexpr Slot kLongestWait = 64;
 // Rounds that move nothing grow rare.
 constexpr Slot kLongestPause = slot_at(millis(250));
@@ -29,6 +30,10 @@ void Census::rest() {
 void Census::begin() {
   const int servers = context_.settings.servers;
   ++round_;
+  if (asked_.empty()) stuck_at_.clear();
+  stuck_at_.resize(servers);
+  for (std::size_t server = 0; server < asked_.size(); ++server)
+    stuck_at_[server] = answers_.boots[server] != 0 ? 0 : std::max(stuck_at_[server], asked_[server].next);
   asked_.assign(servers, {});
   answered_.resize(servers, boots_.now());
   answers_ = {.asked = boots_.now(),
@@ -52,6 +57,11 @@ bool Census::on_holding(const node::Envelope& from, const protocol::Holding& hol
   const std::uint32_t places = ledger_.end_user() - ledger_.first_user();
   if (holding.next <= holding.first || holding.next > places) return false;
   if (holding.round != round_ || asked_.empty() || holding.first != asked_[server].next) return true;
+  // Its earlier pages were of a boot that held other blocks.
+  if (holding.first != 0 && asked_[server].boot != Boots::tag_of(from)) {
+    asked_[server] = {};
+    return true;
+  }
   const bool is_good = protocol::for_each_entry<Held>(entries, [&](const Held& held) {
     const auto& [run, user, seq] = held.block;
     if (!ledger_.has_place(user) || !can_end(seq)) return false;
@@ -65,8 +75,12 @@ bool Census::on_holding(const node::Envelope& from, const protocol::Holding& hol
     return true;
   });
   if (!is_good) return false;
-  asked_[server] = {holding.next, holding.unread};
+  asked_[server] = {holding.next, holding.unread || asked_[server].unread, Boots::tag_of(from)};
   if (holding.next < places) {
+    // A big site's answer has more pages than any wait has slots.
+    wait_ = kShortestWait;
+    due_ = boots_.now() + wait_;
+    if (holding.next > stuck_at_[server] && !holding.unread) answered_[server] = boots_.now();
     ask(server);
   } else {
     answers_.boots[server] = Boots::tag_of(from);

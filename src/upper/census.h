@@ -54,7 +54,8 @@ class Census {
  private:
   struct Asked {
     std::uint32_t next = 0;  ///< the first place that it has not answered for
-    bool unread = false;
+    bool unread = false;     ///< at any of its pages
+    BootTag boot = 0;
   };
 
   void begin();
@@ -71,6 +72,8 @@ class Census {
   std::vector<Asked> asked_;                ///< by server; empty between rounds
   std::vector<Slot> answered_;              ///< by server: when it last did, or the questions began
   Question question_;
+  /// By server: how far it got in rounds that were given up. To get that far again is no answer.
+  std::vector<std::uint32_t> stuck_at_;
   Answers answers_;
   bool awaits_all_ = false;
   Slot due_ = 0;
