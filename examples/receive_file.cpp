@@ -54,11 +54,12 @@ int main(int argc, char** argv) try {
   require((receiver.file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644)) >= 0, path);
   if (argc == 4) receiver.crash_at = std::stoul(argv[3]);
   ranpool::DurableApplication application(path + ".records", receiver, {.sender = &receiver.replier});
-  ranpool::Pool(argv[1]).run_upper(0, application);
+  bool may_have_lost = false;
+  ranpool::Pool(argv[1]).run_upper(0, application, {.on_loss = [&] { may_have_lost = true; }});
   application.finish();
   std::cerr << "receive_file: " << receiver.got.bytes << " bytes in " << receiver.got.blocks << " blocks"
             << (receiver.got.whole != 0 ? "\n" : ", and the run ended before the file did\n");
-  return receiver.got.whole != 0 ? 0 : 1;
+  return receiver.got.whole != 0 && !may_have_lost ? 0 : 1;
 } catch (const std::exception& error) {
   std::cerr << "receive_file: " << error.what() << '\n';
   return dynamic_cast<const ranpool::ReplacedError*>(&error) != nullptr ? 4 : 2;

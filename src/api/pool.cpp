@@ -208,11 +208,14 @@ class Affinity {
 
 void run_process(const daemon::Role& role, const AttachOptions& options) {
   daemon::NodeProcess process(role);
-  if (!options.lend_clock) return static_cast<void>(process.run());
+  const auto run = [&] {
+    if (!process.run() && options.on_loss) options.on_loss();
+  };
+  if (!options.lend_clock) return run();
   const live::Timebase timebase(process.book().epoch, process.book().time_scale);
   options.lend_clock([&] { return process.memory().air_time(role.options.node, timebase); });
   const std::shared_ptr<void> loan(nullptr, [&](void* /*none*/) { options.lend_clock({}); });
-  process.run();
+  run();
 }
 
 template <typename Role>

@@ -77,6 +77,9 @@ struct AttachOptions {
   /// the site or the application, and before any call that rests on the new network. Without it, the program
   /// keeps its `Pool::network`, and the node logs when it should be restarted.
   std::function<void(const Network&)> on_network = {};
+  /// Called just before `run_upper` returns, if acknowledged blocks are or may be lost. The program should
+  /// then exit with 1, as `ranpool upper` does.
+  std::function<void()> on_loss = {};
 };
 
 using MakeDecoder = std::function<std::unique_ptr<nr::CodeBlockDecoder>()>;

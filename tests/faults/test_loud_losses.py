@@ -46,6 +46,19 @@ class LoudLosses(FaultTest):
         pool.start()
         self.expect_alarms(pool)
 
+    def test_program_is_told_of_a_loss_when_its_run_ends(self) -> None:
+        pool = self.serving(Pool())
+        pool.stop(pool.upper)
+        self.assertEqual(pool.upper.count("loss"), 0)
+        pool.start()
+        pool.until("it has its turn", lambda: not pool.upper.metric("awaits_turn"))
+        self.lose_the_next_blocks(pool)
+        pool.start()
+        pool.until("it pages", pool.pages)
+        pool.stop(pool.site)
+        pool.stop(pool.upper)
+        self.assertEqual(pool.upper.count("loss"), 1)
+
     def test_upper_node_loses_power_before_it_has_synced_a_sites_first_run(self) -> None:
         pool = self.use(Pool())
         pool.start(*pool.servers, pool.upper)

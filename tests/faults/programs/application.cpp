@@ -231,13 +231,14 @@ class SiteRecorder final : public Receiver {
 void live(Program& program, const Pool& pool) {
   Network network = pool.network();
   Recorder recorder(program, network);
-  if (program.text("shared").empty())
-    return pool.run_upper(program.whole("index"), recorder, program.options(network));
+  AttachOptions options = program.options(network);
+  options.on_loss = [&] { program.note("loss"); };
+  if (program.text("shared").empty()) return pool.run_upper(program.whole("index"), recorder, options);
   DurableApplication application(program.text("shared"),
                                  [&](int site) { return std::make_unique<SiteRecorder>(program, site); },
                                  {.sender = &recorder, .checkpoint_bytes = 1 << 16});
   program.note("start");
-  pool.run_upper(program.whole("index"), application, program.options(network));
+  pool.run_upper(program.whole("index"), application, options);
   application.finish();
 }
 
