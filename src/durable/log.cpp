@@ -107,6 +107,12 @@ Log::Log(fs::path folder) : folder_(std::move(folder)) {
   claimed_at_ = since_boot();
   close(made);
   sync_folder(folder_);
+  // A node that fails with a log tries again and again. Those claims are void now, and made no log.
+  const Listing listing(folder_);
+  for (const std::uint64_t earlier : listing.all) {
+    if (earlier >= claim_ || listing.logs.contains(earlier)) continue;
+    for (const std::string_view kind : {kUnfinished, kClaim}) fs::remove(path_of(earlier, kind));
+  }
 }
 
 void Log::read(const std::function<void(Bytes body)>& visit) const {

@@ -25,7 +25,9 @@ bool Attendance::on_present(NodeId server, Bytes uppers) {
   if (uppers.size() != (absences_.size() + 7) / 8 && !context_.may_be_behind()) return false;
   answered_[server.index()] = boots_.now();
   for (std::size_t upper = 0; upper < absences_.size(); ++upper) {
-    if (upper / 8 < uppers.size() && (uppers[upper / 8] >> upper % 8 & 1) != 0) absences_[upper] = 0;
+    if (upper / 8 >= uppers.size() || (uppers[upper / 8] >> upper % 8 & 1) == 0) continue;
+    if (!is_present(static_cast<int>(upper))) note_sharing(static_cast<int>(upper));
+    absences_[upper] = 0;
   }
   return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "upper/boots.h"
@@ -28,6 +29,11 @@ class Attendance {
   Slot fit_for() const { return fit_for_; }
   /// In slots. It counts only while this node is fit.
   Slot absence_of(int upper) const { return absences_[upper]; }
+  /// For how long a node must be absent before its sites are taken.
+  Slot patience() const { return kGoneAfter; }
+  /// Only such a node is ever present, or holds a site by a term.
+  bool shares_storage(int upper) const { return sharing_.contains(upper); }
+  void note_sharing(int upper) { sharing_.insert(upper); }
   bool is_present(int upper) const { return absences_[upper] >= 0 && absences_[upper] < kGoneAfter; }
 
  private:
@@ -38,6 +44,7 @@ class Attendance {
   ServerLinks& servers_;
   std::vector<Slot> answered_;  ///< by server, as Boots::now
   std::vector<Slot> absences_;  ///< below 0 for one that may still be starting
+  std::set<int> sharing_;
   Slot fit_for_ = 0;
   bool hears_any_ = false;
 };

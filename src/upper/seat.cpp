@@ -43,6 +43,12 @@ void Seat::note_answer(bool has_come, std::string_view task) {
                                        index(), task));
 }
 
+void Seat::watch_syncs() {
+  const bool is_synced = !link_ || shared_.calls.is_synced(awaited_call_);
+  unsynced_for_ = is_synced ? 0 : unsynced_for_ + 1;
+  if (is_synced) awaited_call_ = shared_.calls.last();
+}
+
 void Seat::serve(Slot first_slot) {
   tenure_.first_slot = first_slot;
   if (std::exchange(until_, slot_at(kNever)) != slot_at(kNever)) from_ = first_slot;
@@ -56,7 +62,7 @@ void Seat::drop_ledger() {
   if (link_) link_->leave_gauges();
   link_.reset();
   is_reading_ = is_serving_ = false;
-  waited_ = 0;
+  waited_ = unsynced_for_ = 0;
 }
 
 void Seat::yield(Slot from) {

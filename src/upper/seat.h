@@ -27,6 +27,10 @@ class Seat {
   bool resume();
   /// Whether one of those two has waited for long.
   bool is_overdue() const { return waited_ >= kPatience; }
+  /// Once a slot.
+  void watch_syncs();
+  /// For how many slots the application has owed an answer or a sync, and given none.
+  Slot stalled_for() const { return std::max(waited_, unsynced_for_); }
   /// As Application::has_lost.
   bool has_lost() { return shared_.calls.application().has_lost(index()); }
   /// From now on the link hears and speaks. A downlink that is under way goes on.
@@ -64,6 +68,8 @@ class Seat {
   bool is_reading_ = false;
   bool is_serving_ = false;
   Slot waited_ = 0;  ///< for the application to answer
+  Calls::Number awaited_call_ = 0;
+  Slot unsynced_for_ = 0;  ///< that call
   // As the last link knew them.
   protocol::Pair pair_;
   RunId run_ = 0;

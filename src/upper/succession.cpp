@@ -11,8 +11,14 @@ using node::Counter;
 
 // So that a node which fails soon after each start does not take its sites back each time.
 constexpr Slot kToProveItself = slot_at(millis(500));
+// The nodes do not read the map together.
+constexpr Slot kToLearn = slot_at(millis(500));
+constexpr Slot kBetweenLines = slot_at(millis(30'000));
 constexpr Slot kShortestAnnounceGap = 2;
 constexpr Slot kLongestAnnounceGap = slot_at(millis(50));
+
+// No start has that boot. So the site stays entered with the node that failed with it, and is free for any.
+bool is_given_up(const node::Holder& holder) { return holder.term != 0 && holder.boot == 0; }
 
 }  // namespace
 
@@ -70,8 +76,18 @@ int Succession::holder_of(int site) const {
   return holder.term != 0 ? holder.upper : context_.settings.upper_of_site(site);
 }
 
-Succession::Refusal Succession::refusal_of(const Site& its) const {
-  return {its.stored.value, its.stored.adoption.id, boots_.members().version};
+bool Succession::is_offered(int site) const {
+  return is_given_up(sites_[site].stored.holder) || duties_[holder_of(site)]->is_leaving();
+}
+
+// What has stopped the site's last node must not stop every other in turn.
+bool Succession::ends_with(int site) const {
+  for (int other = 0; other < std::ssize(sites_); ++other) {
+    if (other != site && holder_of(other) == self() && !sites_[other].refusal.stands() &&
+        !boots_.members().of(NodeId::site(other)).is_out)
+      return false;
+  }
+  return sites_[site].taken_from.upper == self() && !sites_[site].refusal.stands();
 }
 
 // Its home is first. The others follow in a ring that each site enters elsewhere, so that they share the
@@ -93,23 +109,24 @@ int Succession::rank_for(int site) const {
 bool Succession::wants(int site) const {
   const Site& its = sites_[site];
   const int holder = holder_of(site);
-  if (holder == self()) {
-    // Another start of this node may have the address.
-    return (seat_of(site) == nullptr || !seat_of(site)->has_claim()) &&
-           (its.stored.holder == its.at_start || attendance_.hears_any());
-  }
-  if (attendance_.fit_for() == 0 || !takes_sites(self()) || its.refusal == refusal_of(its)) return false;
-  const bool is_sent_away = duties_[holder]->is_leaving();
+  if (holder == self() && seat_of(site) != nullptr && seat_of(site)->has_claim()) return false;
   const Slot absence = attendance_.absence_of(holder);
   const bool is_gone = absence >= Attendance::kGoneAfter;
+  const bool is_free = is_given_up(its.stored.holder);
+  if (its.refusal.bars(words_on(its), boots_.now(), holder != self() && !is_gone && !is_free)) return false;
+  // Another start of this node may have the address.
+  if (holder == self()) return its.stored.holder == its.at_start || attendance_.hears_any();
+  if (attendance_.fit_for() == 0 || !takes_sites(self())) return false;
   // The servers remember a term that the store has lost, and a holder that runs enters itself again.
   if (its.stored.holder.term == 0 && !(is_gone && its.highest != 0)) {
     // Its node shares no storage, or has yet to say. Then it takes the operator's word.
-    if (its.stored.number != 0 || (!is_sent_away && its.home == holder)) return false;
+    const bool is_shared = is_gone && attendance_.shares_storage(holder);
+    if (its.stored.number != 0 || (!is_shared && !is_offered(site) && its.home == holder)) return false;
   }
-  // One that is first may be cut off from the store.
-  if (is_gone) return absence >= Attendance::kGoneAfter * (1 + rank_for(site));
-  if (is_sent_away) return rank_for(site) == 0;
+  // One that is first may be cut off from the store, or have failed with the site.
+  if (is_gone) return absence >= attendance_.patience() + Attendance::kGoneAfter * rank_for(site);
+  if (is_offered(site))
+    return its.offered_for > (is_free ? Attendance::kGoneAfter : kToLearn) * rank_for(site);
   return its.home == self() && (its.is_ordered || attendance_.fit_for() >= kToProveItself);
 }
 
@@ -120,6 +137,7 @@ void Succession::read_store() {
   for (int site = 0; site < std::ssize(sites_); ++site) {
     Site& its = sites_[site];
     its.stored = turns.stored(site).value_or(node::Turn{});
+    if (its.stored.holder.boot != 0) attendance_.note_sharing(its.stored.holder.upper);
     if (!has_read_store_) its.at_start = its.stored.holder;
   }
   has_read_store_ = true;
@@ -139,7 +157,8 @@ void Succession::read_map() {
 void Succession::ask_for(int site) {
   Site& its = sites_[site];
   const node::Holder& holder = its.stored.holder;
-  if (holder.upper == self() && !is_own(holder) && its.claimed != 0 && holder.term > its.claimed) {
+  if (holder.upper == self() && !is_own(holder) && !is_given_up(holder) && its.claimed != 0 &&
+      holder.term > its.claimed) {
     throw ReplacedError(
         fmt::format("another start of {} has taken site-{}. To take it back, start this one again",
                     context_.self.name(), site));
@@ -162,16 +181,36 @@ void Succession::claim(int site) {
   if (its.claimed != its.asked_term) its.taken_from = its.stored.holder;
   its.is_ordered = false;
   its.asked.reset();
-  its.refusal.reset();
   seats_.try_emplace(site, shared_, site, placement_->pair(site)).first->second.claim(its.claimed);
 }
 
-// Nobody has been told of this term, and the last holder claims the ledger again. So it has lost nothing.
+// The servers keep all that it has not synced, for whoever claims the ledger next.
 void Succession::give_back(Seat& seat, std::string_view cause) {
   Site& its = sites_[seat.index()];
-  its.refusal = refusal_of(its);
+  const bool is_first = its.refusal.note_failure(its.claimed, words_on(its), boots_.now(),
+                                                 seat.stalled_for() >= its.refusal.patience());
   seat.drop_ledger();
+  if (!is_first && boots_.now() - its.logged_at < kBetweenLines) return;
+  its.logged_at = boots_.now();
   context_.host.log(true, fmt::format("cannot take site-{}: {}", seat.index(), cause));
+}
+
+void Succession::give_back_if_stalled(Seat& seat) {
+  Site& its = sites_[seat.index()];
+  const auto has_heir = [&] {
+    for (int upper = 0; upper < context_.settings.uppers; ++upper) {
+      if (upper != self() && takes_sites(upper)) return attendance_.fit_for() > 0;
+    }
+    return false;
+  };
+  if (seat.stalled_for() < its.refusal.patience() || !has_heir()) {
+    its.awaited_read = 0;
+    return;
+  }
+  // Without the store nobody could take it, and the stall may end first.
+  node::Turns& turns = context_.host.turns();
+  if (its.awaited_read == 0) its.awaited_read = turns.ask_to_read();
+  if (turns.answered() >= its.awaited_read) give_back(seat, "the application or its storage hangs");
 }
 
 bool Succession::attempt(Seat& seat, bool (Seat::*step)()) try {
@@ -179,8 +218,7 @@ bool Succession::attempt(Seat& seat, bool (Seat::*step)()) try {
 } catch (const ReplacedError&) {
   throw;
 } catch (const std::exception& error) {
-  if (sites_[seat.index()].taken_from.upper == self()) throw;
-  // What has stopped the site's last node would otherwise stop every other in turn.
+  if (ends_with(seat.index())) throw;
   give_back(seat, error.what());
   return false;
 }
@@ -191,14 +229,14 @@ void Succession::advance(Seat& seat) {
   link.follow_store();
   const int last = its.taken_from.upper;
   if (link.turn().is_stale()) {
-    if (last != self() && !link.turn().has_turn()) {
-      return give_back(seat,
-                       fmt::format("the application's storage lacks its latest ledger. If it is the same as "
-                                   "upper-{}'s and has been restored, run `ranpool pool adopt DIR upper-{}`",
-                                   last, self()));
+    if (ends_with(seat.index())) {
+      ++stale_;
+      return;
     }
-    ++stale_;
-    return;
+    return give_back(seat, fmt::format("the application's storage lacks its latest ledger. If it is the one "
+                                       "that all upper nodes share, and has been restored, run `ranpool pool "
+                                       "adopt DIR upper-{}`",
+                                       self()));
   }
   // The last holder is fenced by now, so this one must not depend on the store any more.
   const bool may_serve = link.turn().has_turn() || (last != self() && link.turn().is_latest(its.stored));
@@ -207,6 +245,7 @@ void Succession::advance(Seat& seat) {
   const Slot next = slot_at(context_.now - context_.timing.submitted) + 1;
   const bool is_planned = last != self() && attendance_.is_present(last);
   seat.serve(is_planned || seat.sends(next) ? next + kHandoverSlots : next);
+  its.refusal.end();
   announce_at_ = announce_gap_ = 0;
   if (last == self()) return;
   context_.count(is_planned ? Counter::sites_moved_in : Counter::sites_taken_over);
@@ -247,7 +286,13 @@ void Succession::report() {
     const Seat* seat = seat_of(site);
     const bool is_served = seat != nullptr && seat->serving() != nullptr;
     covered += is_served && its.home != self() && !duties_[its.home]->is_leaving() ? 1 : 0;
-    refused += its.refusal == refusal_of(its) || (seat != nullptr && seat->is_overdue()) ? 1 : 0;
+    // A site that another node serves, and that is not this one's, is in no trouble.
+    const bool is_wanted = holder_of(site) == self() || !attendance_.is_present(holder_of(site)) ||
+                           is_offered(site) || (its.home == self() && takes_sites(self()));
+    refused += (its.refusal.stands() && (is_wanted || its.refusal.is_recent(boots_.now()))) ||
+                       (seat != nullptr && seat->is_overdue())
+                   ? 1
+                   : 0;
     has_any |= seat != nullptr || holder_of(site) == self();
   }
   context_.counters.set(Counter::sites_covered, covered);
@@ -268,11 +313,13 @@ void Succession::tick() {
   bool may_read = true;
   for (int site = 0; site < std::ssize(sites_); ++site) {
     Site& its = sites_[site];
+    its.offered_for = is_offered(site) ? its.offered_for + 1 : 0;
     if (is_own(its.stored.holder) && its.stored.holder.term > its.claimed) {
       claim(site);
-    } else if (is_own(its.stored.holder) && its.refusal) {
+    } else if (is_own(its.stored.holder) && its.refusal.is_of(its.stored.holder.term)) {
       node::Turn back = its.stored;
-      back.holder = {its.taken_from.upper, its.taken_from.boot, its.claimed + 1};
+      const node::Holder& last = its.taken_from;
+      back.holder = {last.upper, last.upper == self() ? 0 : last.boot, its.claimed + 1};
       if (!turns.has_swap(site)) turns.swap(site, {its.stored, back});
     } else if (wants(site)) {
       ask_for(site);
@@ -283,6 +330,8 @@ void Succession::tick() {
     if (seat == nullptr) continue;
     if (may_read && attempt(*seat, &Seat::read_ledger)) may_read = its.taken_from.upper == self();
     if (seat->link() != nullptr) advance(*seat);
+    seat->watch_syncs();
+    give_back_if_stalled(*seat);
     if (!seat->is_vacant()) continue;
     seats_.erase(site);
     shared_.calls.application().release(site);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "upper/attendance.h"
+#include "upper/refusal.h"
 #include "upper/seat.h"
 
 namespace ranpool::upper {
@@ -28,17 +29,10 @@ class Succession {
   void tick();
 
   bool has_read_store() const { return has_read_store_; }
-  /// The sites that are this node's own to serve, and whose ledgers are stale.
+  /// The stale ledgers for which this node must stop.
   std::int64_t stale() const { return stale_; }
 
  private:
-  /// What a node found when its storage lacked a site's latest ledger. It tries again once that changes.
-  struct Refusal {
-    std::uint64_t value = 0;
-    std::uint64_t adoption = 0;
-    node::MapVersion version = 0;
-    bool operator==(const Refusal&) const = default;
-  };
   struct Site {
     node::Turn stored;
     node::Holder at_start;
@@ -48,8 +42,11 @@ class Succession {
     node::Term claimed = 0;  ///< the last that this life has
     node::Term highest = 0;  ///< that it or a peer has known
     int home = 0;
-    bool is_ordered = false;  ///< the map has given it to this node during this life
-    std::optional<Refusal> refusal;
+    bool is_ordered = false;         ///< the map has given it to this node during this life
+    Slot offered_for = 0;            ///< its holder has given it up, or is sent away
+    std::uint64_t awaited_read = 0;  ///< of the store, before it is given up for a stall
+    Refusal refusal;
+    Slot logged_at = 0;  ///< the refusal, as Boots::now
   };
 
   int self() const { return context_.self.index(); }
@@ -60,7 +57,12 @@ class Succession {
   int home_of(int site) const;
   int holder_of(int site) const;
   bool takes_sites(int upper) const { return attendance_.is_present(upper) && !duties_[upper]->is_leaving(); }
-  Refusal refusal_of(const Site& its) const;
+  Refusal::Words words_on(const Site& its) const {
+    return {its.stored.adoption.id, boots_.members().version};
+  }
+  bool is_offered(int site) const;
+  /// Whether the node has nothing left to run for once it loses that site.
+  bool ends_with(int site) const;
   /// How many nodes come before this one for the site, leaving out its holder.
   int rank_for(int site) const;
   bool wants(int site) const;
@@ -69,9 +71,11 @@ class Succession {
   void ask_for(int site);
   void claim(int site);
   void advance(Seat& seat);
-  /// Takes a step of the application's. Another node's site is given back if that throws.
+  /// Takes a step of the application's. If that throws, the site is given back, unless the node `ends_with`
+  /// it.
   bool attempt(Seat& seat, bool (Seat::*step)());
   void give_back(Seat& seat, std::string_view cause);
+  void give_back_if_stalled(Seat& seat);
   void announce();
   void report();
 

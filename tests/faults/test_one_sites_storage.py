@@ -2,9 +2,10 @@
 
 import fcntl
 import os
+import shutil
 import signal
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool, now, open_bug
 from harness.growth import sharing
 from harness.system import ROOT
 
@@ -31,6 +32,39 @@ class OneSitesStorage(FaultTest):
         pool.start(first)
         pool.expect("the first has the site", lambda: first.metric("sites_held") == 1)
         pool.judge()
+
+    def test_takeover_goes_on_after_a_passing_error(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
+        first, second = pool.uppers
+        second.host.fail_disk("storage/site-0", writes=True)
+        pool.kill(first)
+        pool.until("it declines", lambda: second.metric("sites_declined") == 1)
+        second.host.fail_disk()
+        pool.expect("it takes the site", lambda: second.metric("sites_held") == 2)
+        pool.expect("the page ends", lambda: not second.metric("sites_declined"))
+        pool.judge()
+
+    def test_restored_log_of_one_site_stops_no_other(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, etcd=True)))
+        upper, folder = pool.upper, ROOT / "storage/site-0"
+        pool.pause(upper)
+        shutil.copytree(folder, ROOT / "backup")
+        pool.resume(upper)
+        for _ in range(2):
+            pool.power_off(pool.site)
+            pool.start()
+            pool.serve(100)
+        pool.pause(upper)
+        folder.rename(ROOT / "replaced")
+        (ROOT / "backup").rename(folder)
+        pool.resume(upper)
+        pool.expect("it pages", lambda: upper.metric("sites_declined") == 1)
+        pool.expect("it names the step", lambda: "pool adopt" in upper.log())
+        since = now()
+        pool.expect("it delivers", lambda: upper.count("number", since=since) > 100)
+        self.assertEqual({record.place for record in upper.records("number", since=since)}, {1})
+        pool.adopt(upper)
+        pool.expect("it serves both", lambda: upper.metric("sites_serving") == 2)
 
     def kill_an_upper_node_and_lock_its_log(self) -> tuple[Pool, int]:
         """As MooseFS does for a dead host. The lock ends when the descriptor is closed."""

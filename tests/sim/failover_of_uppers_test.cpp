@@ -115,6 +115,14 @@ TEST(UpperFailover, TheNextNodeStepsInForOneThatIsCutFromTheStore) {
   expect_kept(simulator);
 }
 
+TEST(UpperFailover, TheNextNodeStepsInForADrainToo) {
+  Simulator simulator(pool(R"(
+      {at_s: 0.01, do: cut_map, nodes: [upper-1]}, {at_s: 0.02, do: pool, change: drain, nodes: [upper-0]})",
+                           0.65));
+  EXPECT_THAT(of_uppers(simulator, millis(600)), ElementsAre(0, 2, 4));
+  EXPECT_EQ(expect_kept(simulator), 0);
+}
+
 TEST(UpperFailover, NothingMovesWhileMostServersHearEveryNodeOrNone) {
   Simulator simulator(pool(R"(
       {at_s: 0.01, do: partition, nodes: [upper-0], from: [upper-1, upper-2, server-0], for_s: 0.06},

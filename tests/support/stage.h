@@ -136,7 +136,7 @@ class Stage {
     for (const auto& [site, swap] : known.wishes().swaps) {
       if (turns[site] == swap.from) turns[site] = swap.to;
     }
-    known.set_stored(turns);
+    known.set_stored(turns, known.asked());
   }
 
   Nanos now() const { return now_; }

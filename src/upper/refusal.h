@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "node/known_map.h"
+
+namespace ranpool::upper {
+
+/// When an upper node that has failed with a site tries again. Times are as Boots::now.
+class Refusal {
+ public:
+  /// The operator's. After new ones it tries at once.
+  struct Words {
+    std::uint64_t adoption = 0;
+    node::MapVersion version = 0;
+    bool operator==(const Words&) const = default;
+  };
+
+  /// Returns whether it is the first since the node last served the site.
+  bool note_failure(node::Term term, const Words& words, Slot now, bool is_stall) {
+    // A node may resume each time, and fail only later.
+    if (now - at_ > 2 * kLongestTruce) failures_ = stalls_ = 0;
+    rest_ = is_stall ? patience() : 0;
+    doublings_ = std::min(failures_++, kMostDoublings);
+    stalls_ += is_stall ? 1 : 0;
+    at_ = now;
+    words_ = words;
+    return std::exchange(term_, term) == 0;
+  }
+  void end() { term_ = 0; }
+
+  bool stands() const { return term_ != 0; }
+  bool is_of(node::Term term) const { return term_ == term; }
+  /// Another node that has the site so soon after may only be trying too.
+  bool is_recent(Slot now) const { return now - at_ <= kLongestPause + kFirstPause; }
+  /// A try fences the site's holder, so one that serves is left in peace for far longer.
+  bool bars(const Words& words, Slot now, bool is_served) const {
+    const Slot pause =
+        is_served ? kFirstTruce << doublings_ : std::min(kFirstPause << doublings_, kLongestPause);
+    return stands() && words == words_ && now - at_ < std::max(pause, rest_);
+  }
+  /// For how long the application may stall. It grows, so that one which is as slow on every node gets done.
+  Slot patience() const { return stalls_ < kMostDoublings ? kFirstPatience << stalls_ : slot_at(kNever); }
+
+ private:
+  static constexpr int kMostDoublings = 7;
+  static constexpr Slot kFirstPause = slot_at(millis(250));
+  static constexpr Slot kLongestPause = slot_at(millis(2000));
+  static constexpr Slot kFirstPatience = slot_at(millis(3000));
+  static constexpr Slot kFirstTruce = slot_at(millis(4000));
+  static constexpr Slot kLongestTruce = kFirstTruce << kMostDoublings;
+
+  node::Term term_ = 0;  ///< in which it failed
+  Words words_;
+  Slot at_ = 0;
+  Slot rest_ = 0;  ///< after a stall, so that the other nodes come first
+  int failures_ = 0;
+  int doublings_ = 0;
+  int stalls_ = 0;
+};
+
+}  // namespace ranpool::upper

@@ -1,0 +1,164 @@
+// A healthy upper node ends up with each site, and keeps it.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "support/stage.h"
+
+namespace ranpool::upper {
+namespace {
+
+using node::Counter;
+using testing::ElementsAre;
+
+constexpr int kUppers = 3;
+
+struct Storage {
+  decltype(fake::MemoryApplication::ledgers) ledgers;
+  std::map<int, const Application*> claimants;
+};
+
+class SharingApplication final : public fake::MemoryApplication {
+ public:
+  explicit SharingApplication(Storage& storage) : storage_(storage) {}
+
+  bool shares_storage() const override { return true; }
+  void claim(int site) override {
+    storage_.claimants[site] = this;
+    ledgers[site] = storage_.ledgers[site];
+    unsynced_[site] = 0;
+    resuming_[site] = 0;
+    ++claims[site];
+  }
+  bool has_lost(int site) override {
+    if (broken.contains(site)) throw std::runtime_error("the storage has failed");
+    return storage_.claimants[site] != this;
+  }
+  bool resume(int site) override { return ++resuming_[site] > (site == 0 ? slots_to_resume_the_first : 0); }
+  void note(const Entry& entry, Nanos now) override {
+    MemoryApplication::note(entry, now);
+    ++unsynced_[static_cast<int>(entry.site)];
+  }
+  std::size_t unsynced(Nanos /*now*/) override {
+    for (auto& [site, calls] : unsynced_) {
+      if (calls == 0 || hung.contains(site) || broken.contains(site) || has_lost(site)) continue;
+      storage_.ledgers[site] = ledgers[site];
+      calls = 0;
+    }
+    return 0;
+  }
+  std::optional<std::size_t> unsynced_of(int site) override { return unsynced_[site]; }
+
+  std::set<int> broken;
+  std::set<int> hung;
+  Slot slots_to_resume_the_first = 0;
+  std::map<int, int> claims;
+
+ private:
+  Storage& storage_;
+  std::map<int, std::size_t> unsynced_;
+  std::map<int, Slot> resuming_;
+};
+
+/// Real upper nodes and servers. Sites 0 and 3 are dealt to upper-0.
+class Heirs : public testing::Test {
+ protected:
+  static protocol::Settings pool() {
+    protocol::Settings settings = fake::small_pool();
+    settings.sites = settings.servers = 4;
+    settings.uppers = kUppers;
+    return settings;
+  }
+
+  Heirs() {
+    stage.logging = false;
+    stage.start_servers();
+    for (int upper = 0; upper < kUppers; ++upper) {
+      applications.emplace_back(storage);
+      start(upper);
+    }
+    EXPECT_THAT(after(millis(50)), ElementsAre(2, 1, 1));
+  }
+
+  void start(int upper) {
+    stage.other_application = &applications[upper];
+    stage.start(NodeId::upper(upper));
+  }
+  void kill(int upper) {
+    stage.kill(NodeId::upper(upper));
+    stage.host(NodeId::upper(upper)).counters().set(Counter::sites_held, 0);
+  }
+  std::vector<std::int64_t> after(Nanos span, Counter counter = Counter::sites_held) {
+    stage.run_for(span);
+    const auto of = [&](int upper) { return stage.counter(NodeId::upper(upper), counter); };
+    return {of(0), of(1), of(2)};
+  }
+
+  Storage storage;
+  std::deque<SharingApplication> applications;
+  fake::Stage stage{pool()};
+};
+
+TEST_F(Heirs, ADeadNodesSiteIsTakenOnceAnErrorHasPassed) {
+  for (SharingApplication& application : applications) application.broken = {0};
+  kill(0);
+  EXPECT_THAT(after(millis(1000), Counter::sites_declined), ElementsAre(0, 1, 1));
+  applications[1].broken = {};
+  EXPECT_THAT(after(millis(2100)), ElementsAre(0, 2, 2));
+  EXPECT_THAT(after(millis(2300), Counter::sites_declined), ElementsAre(0, 0, 0));
+}
+
+TEST_F(Heirs, ASickNodeLeavesAHealthyOneInPeaceAndGetsItsSiteOnceItIsWell) {
+  kill(0);
+  stage.run_for(millis(100));
+  applications[0].broken = {0};
+  start(0);
+  EXPECT_THAT(after(millis(4000)), ElementsAre(1, 2, 1));
+  EXPECT_EQ(applications[1].claims[0], 2);
+  applications[0].broken = {};
+  EXPECT_THAT(after(millis(1000)), ElementsAre(2, 1, 1));
+}
+
+TEST_F(Heirs, ANodeThatFailsWithOneOfItsOwnSitesPassesItOnAndKeepsTheOther) {
+  applications[0].broken = {0};
+  EXPECT_THAT(after(millis(100)), ElementsAre(1, 2, 1));
+}
+
+TEST_F(Heirs, ANodeThatFailsWithAllOfItsSitesEnds) {
+  applications[0].broken = {0, 3};
+  EXPECT_THROW(stage.run_for(millis(100)), std::runtime_error);
+}
+
+TEST_F(Heirs, ASiteThatAllHaveFailedWithGoesToTheFirstThatIsWell) {
+  for (SharingApplication& application : applications) application.broken = {0};
+  EXPECT_THAT(after(millis(1000)), ElementsAre(1, 1, 1));
+  applications[2].broken = {};
+  EXPECT_THAT(after(millis(2100)), ElementsAre(1, 1, 2));
+}
+
+TEST_F(Heirs, ASiteWhoseSyncHangsGoesToAnotherNode) {
+  kill(0);
+  applications[1].hung = {0};
+  EXPECT_THAT(after(millis(2900)), ElementsAre(0, 2, 2));
+  EXPECT_THAT(after(millis(300)), ElementsAre(0, 1, 3));
+}
+
+TEST_F(Heirs, AnApplicationThatIsSlowOnEveryNodeGetsDone) {
+  for (SharingApplication& application : applications)
+    application.slots_to_resume_the_first = slot_at(millis(3200));
+  kill(0);
+  const std::vector<std::int64_t> held = after(millis(9500));
+  EXPECT_EQ(held[1] + held[2], 4);
+}
+
+TEST_F(Heirs, ASiteThatItsDeadNodeNeverHadIsTaken) {
+  for (int upper = 0; upper < kUppers; ++upper) kill(upper);
+  stage.turns.erase(3);
+  storage.ledgers.erase(3);
+  stage.start_servers();
+  for (const int upper : {1, 2}) start(upper);
+  EXPECT_THAT(after(millis(700)), ElementsAre(0, 2, 2));
+}
+
+}  // namespace
+}  // namespace ranpool::upper
