@@ -29,8 +29,8 @@ struct Record {
 };
 
 /// A program's side of a DurableApplication. The calls take turns on a thread that is not the pool's, so they
-/// may block, though their log is not synced meanwhile. What they throw comes out of `Pool::run_upper`,
-/// unless their site was taken from another node. It is then given back.
+/// may block, though their log is not synced meanwhile. What they throw comes out of `Pool::run_upper`. With
+/// a shared folder, a node that has other sites, or took this one from another node, only gives the site up.
 ///
 /// No call begins before the pool has found the log to be the latest, or adopted, so a start that is refused
 /// makes none. Nor does one begin once another process has restored a receiver from the same folder.
@@ -114,6 +114,7 @@ class DurableApplication final : public upper::Application {
   void release(int site) override;
   std::optional<std::vector<upper::Entry>> ledger(int site) override;
   bool resume(int site) override;
+  std::size_t most_entries() const override { return kEntriesAsNeeded; }
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
   void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
   void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,

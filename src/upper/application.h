@@ -105,6 +105,9 @@ class Sender {
 /// in their order. A call has a default only if leaving it alone can lose nothing and hide no loss.
 class Application : public Sender {
  public:
+  static constexpr std::size_t kUsualEntries = 65'536;
+  static constexpr std::size_t kEntriesAsNeeded = SIZE_MAX;
+
   /// From now on the site's storage takes no write of an earlier claimant, and none of this one once another
   /// has claimed it or it has been restored. A claimant that finds out throws ReplacedError, or says
   /// `has_lost` if it shares its storage.
@@ -115,8 +118,8 @@ class Application : public Sender {
   virtual bool shares_storage() const { return false; }
   /// Whether this one's last claim of the site is void. Asked after each `unsynced`, which must go on
   /// counting a call that was not saved until this is true, or the site is claimed again or released, and no
-  /// longer. Throw here if only this site's storage has failed: a site that was taken from another node is
-  /// then given back.
+  /// longer. Throw here if only this site's storage has failed: the node then leaves the site to the others,
+  /// and tries again later. It ends only if that was the last of its own sites, and it has no other.
   virtual bool has_lost(int /*site*/) { return false; }
   /// The site's entries, all synced, in any order. Asked after `claim`, once a slot until there is an answer.
   virtual std::optional<std::vector<Entry>> ledger(int site) = 0;
@@ -126,7 +129,8 @@ class Application : public Sender {
   virtual bool resume(int /*site*/) { return true; }
   /// How many entries a site may have, and at least 16 for each place and 1,024. Asked at start. Beyond that
   /// the oldest are erased, and a copy of their blocks that turns up is `recovered` as one that may repeat.
-  virtual std::size_t most_entries() const { return 65'536; }
+  /// The default is enough for 4,096 places. With kEntriesAsNeeded the pool chooses, by the site's size.
+  virtual std::size_t most_entries() const { return kUsualEntries; }
 
   /// The user's next block. Its device has had it acknowledged, and it comes in order and exactly once.
   virtual void deliver(const Block& block, const Entry& entry, Nanos now) = 0;

@@ -38,6 +38,8 @@ class Endpoint final : public node::Node {
                                 Counter::sites_held, Counter::sites_covered, Counter::sites_declined})
       context_.counters.set(gauge, 0);
     context_.counters.set(Counter::awaits_turn, 1);
+    // Not only once it comes to take a site.
+    Ledger::room_in(application, settings);
     if (application.shares_storage()) succession_.emplace(shared_, placement_, seats_);
     claim_dealt_sites(placement_);
     read_ledgers();

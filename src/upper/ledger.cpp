@@ -12,6 +12,20 @@ namespace ranpool::upper {
 using Kind = Span::Kind;
 using protocol::PlantedBug;
 
+std::size_t Ledger::room_in(const Application& application, const protocol::Settings& settings) {
+  constexpr std::size_t kBesidePlaces = 1024;
+  const auto places = static_cast<std::size_t>(settings.users_per_site());
+  const std::size_t enough = 16 * places + kBesidePlaces;
+  const std::size_t most = application.most_entries();
+  if (most == Application::kEntriesAsNeeded) return std::max(enough, Application::kUsualEntries);
+  // A place's floor and its last span are never erased.
+  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 3) {
+    throw InputError(fmt::format("the application's most_entries is {}, and a site of {} places needs {}",
+                                 most, places, enough));
+  }
+  return most;
+}
+
 Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries,
                node::Term term)
     : context_(context),
@@ -19,7 +33,7 @@ Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<con
       site_(site),
       reader_(protocol::reader_of(context.boot, term)),
       first_user_(site * context.settings.users_per_site()),
-      most_entries_(calls.application().most_entries()),
+      most_entries_(room_in(calls.application(), context.settings)),
       head_{.epoch = context.settings.epoch},
       roll_(context.settings.servers),
       places_(context.settings.users_per_site()) {
@@ -89,19 +103,29 @@ Ledger::Key Ledger::take_key() {
     free_keys_.push_back(static_cast<Key>(synced_.size()));
     synced_.emplace_back();
   }
-  while (free_keys_.empty()) erase_lowest();
+  while (free_keys_.empty()) make_room();
   const Key key = free_keys_.back();
   free_keys_.pop_back();
   synced_[key] = {calls_.last() + 1, 0};
   return key;
 }
 
+// A search reads every place, so in a big site it must free more than one place's keys.
+void Ledger::make_room() {
+  std::vector<SpansOfPlace*> fullest;
+  for (SpansOfPlace& its : places_) {
+    if (its.size() >= 2) fullest.push_back(&its);
+  }
+  if (fullest.empty()) throw InputError("the application's most_entries is too low for a site of this pool");
+  const auto last = fullest.begin() + std::min(std::ssize(fullest), std::ssize(places_) / 256 + 1);
+  std::ranges::partial_sort(fullest, last, {},
+                            [](const SpansOfPlace* its) { return std::pair(~its->size(), its); });
+  std::for_each(fullest.begin(), last, [&](SpansOfPlace* its) { erase_lowest(*its); });
+}
+
 // The floor goes first, and a user's last span last, so that no cursor goes back if the host fails meanwhile.
-void Ledger::erase_lowest() {
+void Ledger::erase_lowest(SpansOfPlace& its) {
   constexpr std::size_t kMostAtOnce = 256;
-  const auto size_of = [](const SpansOfPlace& its) { return its.ranges.size() + its.digests.size(); };
-  SpansOfPlace& its = *std::ranges::max_element(places_, {}, size_of);
-  if (size_of(its) < 2) throw InputError("the application's most_entries is too low for a site of this pool");
   std::vector<std::pair<Seq, Key>> lowest;
   for (const auto& [span, key] : its.ranges) lowest.emplace_back(span.next, key);
   for (const auto& [seq, digest] : its.digests) lowest.emplace_back(digest.line.next, digest.key);

@@ -24,6 +24,9 @@ class Ledger {
   Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries,
          node::Term term = 0);
 
+  /// How many entries each may have. Throws InputError if the application has too little room for any.
+  static std::size_t room_in(const Application& application, const protocol::Settings& settings);
+
   int site() const { return site_; }
   /// Tells this reading of it from any other, as protocol::reader_of.
   Boot reader() const { return reader_; }
@@ -123,6 +126,7 @@ class Ledger {
     Seq floor = 0;
     Seq trusted = 0;  ///< all copies of run 0 below it count as listed. It is the `first` of the floor's span
     std::optional<Key> floor_key;
+    std::size_t size() const { return ranges.size() + digests.size(); }
   };
   /// By key: how far the span is synced.
   struct Synced {
@@ -141,7 +145,8 @@ class Ledger {
   void load(Key key, const Line& line);
   void keep(const Keyed<Span>& span);
   Key take_key();
-  void erase_lowest();
+  void make_room();
+  void erase_lowest(SpansOfPlace& its);
   void write_floor(const SpansOfPlace& its, Key key);
   void write(Key key, const Line& line);
   /// Calls `visit(keyed span)` for each that reaches into the numbers from `first` up to `next`.
