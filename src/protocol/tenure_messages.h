@@ -34,11 +34,12 @@ inline Boot reader_of(Boot boot, node::Term term) { return term == 0 ? boot : bo
 struct Pulse {
   static constexpr std::uint8_t kType = 171;
   static constexpr Nanos kPeriod = millis(2);
-  bool is_fit = false;  ///< it hears most servers, and has read the map's store
-  constexpr auto fields() { return std::tie(is_fit); }
+  std::uint16_t servers = 0;  ///< in service, that answer it. 0 until it has read the map's store
+  constexpr auto fields() { return std::tie(servers); }
 };
 
-/// Server: a bit for each upper node that has said within kLately that it is fit.
+/// Server: a bit for each upper node that has been fit within kLately. A fit one hears more than half as many
+/// servers as any other, so that servers which are down count against nobody.
 struct Present {
   static constexpr std::uint8_t kType = 172;
   static constexpr Nanos kLately = 3 * Pulse::kPeriod;

@@ -1,6 +1,7 @@
 #include "upper/attendance.h"
 
 #include "protocol/tenure_messages.h"
+#include "upper/turn_taker.h"
 
 namespace ranpool::upper {
 namespace {
@@ -8,54 +9,85 @@ namespace {
 constexpr Slot kAnswerLasts = slot_at(millis(10));
 // The nodes of a pool do not start together.
 constexpr Slot kToStart = slot_at(millis(500));
+// A node that misses most servers cannot tell whether they are down, or the pool is split. If it is split,
+// the other side has taken this one's sites by then, which shows it.
+constexpr Slot kToShowASplit = slot_at(millis(100));
+// One that runs takes a turn meanwhile.
+constexpr Slot kApartFor = TurnTaker::kLongestTurn + slot_at(millis(5000));
 
 }  // namespace
 
 Attendance::Attendance(protocol::Context& context, const Boots& boots, ServerLinks& servers)
-    : context_(context), boots_(boots), servers_(servers) {
+    : context_(context), boots_(boots), links_(servers) {
   grow();
 }
 
 void Attendance::grow() {
-  answered_.resize(context_.settings.servers, slot_at(kLongAgo));
-  absences_.resize(context_.settings.uppers, -kToStart);
+  servers_.resize(context_.settings.servers);
+  uppers_.resize(context_.settings.uppers, {.absence = -kToStart});
 }
 
 bool Attendance::on_present(NodeId server, Bytes uppers) {
-  if (uppers.size() != (absences_.size() + 7) / 8 && !context_.may_be_behind()) return false;
-  answered_[server.index()] = boots_.now();
-  for (std::size_t upper = 0; upper < absences_.size(); ++upper) {
-    if (upper / 8 >= uppers.size() || (uppers[upper / 8] >> upper % 8 & 1) == 0) continue;
-    if (!is_present(static_cast<int>(upper))) note_sharing(static_cast<int>(upper));
-    absences_[upper] = 0;
+  if (uppers.size() != (uppers_.size() + 7) / 8 && !context_.may_be_behind()) return false;
+  const auto names = [&](std::size_t upper) {
+    return upper / 8 < uppers.size() && (uppers[upper / 8] >> upper % 8 & 1) != 0;
+  };
+  servers_[server.index()] = {boots_.now(), names(context_.self.index())};
+  for (std::size_t upper = 0; upper < uppers_.size(); ++upper) {
+    if (names(upper)) uppers_[upper] = {.shares_storage = true};
   }
   return true;
 }
 
-// The first server in service breaks a tie, so that of two halves of a pool only one has most.
-void Attendance::count_servers() {
-  int lead = 0;
-  int weight = 3;
-  hears_any_ = false;
-  for (int server = 0; server < std::ssize(answered_); ++server) {
-    const bool answers = boots_.now() - answered_[server] <= kAnswerLasts;
-    hears_any_ |= answers;
-    if (!boots_.is_idle(server)) lead += (answers ? 1 : -1) * std::exchange(weight, 2);
-  }
-  fit_for_ = lead > 0 ? fit_for_ + 1 : 0;
+void Attendance::on_stored(const node::Turn& before, const node::Turn& now) {
+  if (now.holder.boot == 0) return;
+  Upper& holder = uppers_[now.holder.upper];
+  holder.shares_storage = true;
+  if (now.holder.upper == context_.self.index() || now.value == before.value) return;
+  // A turn that it took before it died would have been in an earlier read.
+  if (holder.awaited_read <= last_read_ || boots_.now() < holder.apart_until)
+    holder.apart_until = boots_.now() + kApartFor;
 }
 
-void Attendance::tick(bool has_read_store) {
-  count_servers();
-  for (Slot& absence : absences_) {
-    absence = fit_for_ > 0 ? absence + 1 : std::min<Slot>(absence, 0);
-    // It may have taken sites since the store was last read.
-    if (absence == kGoneAfter / 2) context_.host.turns().ask_to_read();
+Slot Attendance::patience() const { return hears_most_ ? kGoneAfter : kToShowASplit; }
+
+// The first server in service breaks a tie, so that of two halves of a pool only one has most.
+int Attendance::count_servers() {
+  int lead = 0;
+  int weight = 3;
+  int answering = 0;
+  int vouching = 0;
+  hears_any_ = false;
+  for (int server = 0; server < std::ssize(servers_); ++server) {
+    const bool answers = boots_.now() - servers_[server].answered <= kAnswerLasts;
+    hears_any_ |= answers;
+    if (boots_.is_idle(server)) continue;
+    lead += (answers ? 1 : -1) * std::exchange(weight, 2);
+    answering += answers ? 1 : 0;
+    vouching += answers && servers_[server].vouches ? 1 : 0;
   }
-  absences_[context_.self.index()] = 0;
-  for (int server = 0; server < std::ssize(answered_); ++server) {
+  hears_most_ = lead > 0;
+  const auto is_apart = [&](const Upper& other) { return boots_.now() < other.apart_until; };
+  const bool is_fit =
+      answering > 0 && vouching == answering && (hears_most_ || std::ranges::none_of(uppers_, is_apart));
+  fit_for_ = is_fit ? fit_for_ + 1 : 0;
+  return answering;
+}
+
+void Attendance::tick(bool has_read_store, std::uint64_t read) {
+  last_read_ = read;
+  const int answering = count_servers();
+  for (Upper& its : uppers_) {
+    its.absence = fit_for_ > 0 ? its.absence + 1 : std::min<Slot>(its.absence, 0);
+    // It may have taken sites since the store was last read.
+    if (its.absence == kGoneAfter / 2) its.awaited_read = context_.host.turns().ask_to_read();
+    if (its.absence == kToShowASplit - kGoneAfter && !hears_most_) context_.host.turns().ask_to_read();
+  }
+  uppers_[context_.self.index()].absence = 0;
+  const protocol::Pulse pulse{static_cast<std::uint16_t>(has_read_store ? answering : 0)};
+  for (int server = 0; server < std::ssize(servers_); ++server) {
     if ((boots_.now() + server) % slot_at(protocol::Pulse::kPeriod) == 0 && !boots_.is_idle(server))
-      servers_.to_shard(NodeId::server(server), 0).add(protocol::Pulse{has_read_store && fit_for_ > 0});
+      links_.to_shard(NodeId::server(server), 0).add(pulse);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "upper/boots.h"
@@ -8,8 +7,8 @@
 
 namespace ranpool::upper {
 
-/// Which upper nodes are there, as most servers see it. Two that only cannot hear each other take nothing
-/// from each other, and neither does one that is itself cut off or stalled.
+/// Which upper nodes are there, as the servers see it. Two that only cannot hear each other take nothing from
+/// each other, and neither does one that is itself cut off or stalled.
 class Attendance {
  public:
   /// In slots, from when the servers stop vouching for a node.
@@ -21,32 +20,46 @@ class Attendance {
 
   /// Whether the message was good.
   bool on_present(NodeId server, Bytes uppers);
-  /// Once a slot.
-  void tick(bool has_read_store);
+  /// Of each site, whenever the map's store has been read.
+  void on_stored(const node::Turn& before, const node::Turn& now);
+  /// Once a slot. `on_stored` has had all up to that read, as Turns::answered.
+  void tick(bool has_read_store, std::uint64_t read);
 
   bool hears_any() const { return hears_any_; }
-  /// For how many slots it has heard most servers.
+  /// For how many slots it has been fit to take sites.
   Slot fit_for() const { return fit_for_; }
   /// In slots. It counts only while this node is fit.
-  Slot absence_of(int upper) const { return absences_[upper]; }
-  /// For how long a node must be absent before its sites are taken.
-  Slot patience() const { return kGoneAfter; }
-  /// Only such a node is ever present, or holds a site by a term.
-  bool shares_storage(int upper) const { return sharing_.contains(upper); }
-  void note_sharing(int upper) { sharing_.insert(upper); }
-  bool is_present(int upper) const { return absences_[upper] >= 0 && absences_[upper] < kGoneAfter; }
+  Slot absence_of(int upper) const { return uppers_[upper].absence; }
+  /// For how long a node must be absent before this one takes its sites.
+  Slot patience() const;
+  /// Whether the node is known to. No other is ever present, or has a term.
+  bool shares_storage(int upper) const { return uppers_[upper].shares_storage; }
+  bool is_present(int upper) const { return absence_of(upper) >= 0 && absence_of(upper) < kGoneAfter; }
 
  private:
-  void count_servers();
+  struct Server {
+    Slot answered = slot_at(kLongAgo);  ///< as Boots::now
+    bool vouches = false;               ///< for this node
+  };
+  struct Upper {
+    Slot absence = 0;                         ///< below 0 for one that may still be starting
+    Slot apart_until = 0;                     ///< it runs, among servers that this node does not hear
+    std::uint64_t awaited_read = UINT64_MAX;  ///< of the store, the first since it fell silent
+    bool shares_storage = false;
+  };
+
+  /// Returns how many of those in service answer.
+  int count_servers();
 
   protocol::Context& context_;
   const Boots& boots_;
-  ServerLinks& servers_;
-  std::vector<Slot> answered_;  ///< by server, as Boots::now
-  std::vector<Slot> absences_;  ///< below 0 for one that may still be starting
-  std::set<int> sharing_;
+  ServerLinks& links_;
+  std::vector<Server> servers_;
+  std::vector<Upper> uppers_;
+  std::uint64_t last_read_ = 0;
   Slot fit_for_ = 0;
   bool hears_any_ = false;
+  bool hears_most_ = false;
 };
 
 }  // namespace ranpool::upper

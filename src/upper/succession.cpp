@@ -136,8 +136,8 @@ void Succession::read_store() {
     return;
   for (int site = 0; site < std::ssize(sites_); ++site) {
     Site& its = sites_[site];
-    its.stored = turns.stored(site).value_or(node::Turn{});
-    if (its.stored.holder.boot != 0) attendance_.note_sharing(its.stored.holder.upper);
+    const node::Turn before = std::exchange(its.stored, turns.stored(site).value_or(node::Turn{}));
+    attendance_.on_stored(before, its.stored);
     if (!has_read_store_) its.at_start = its.stored.holder;
   }
   has_read_store_ = true;
@@ -301,8 +301,9 @@ void Succession::report() {
 }
 
 void Succession::tick() {
+  const std::uint64_t read = context_.host.turns().answered();
   read_store();
-  attendance_.tick(has_read_store_);
+  attendance_.tick(has_read_store_, read);
   // Boots has no map before its first tick.
   if (!has_read_store_ || boots_.now() == 0) return;
   // What it has just read may name a node that it takes in only in the next slot.

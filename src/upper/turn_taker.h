@@ -9,6 +9,9 @@ namespace ranpool::upper {
 /// neither value.
 class TurnTaker {
  public:
+  /// A backup from within the last turn passes for the latest, until the servers show what it lacks.
+  static constexpr Slot kLongestTurn = slot_at(millis(30'000));
+
   /// The first three outlive it.
   TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, node::Term term);
 
@@ -26,8 +29,6 @@ class TurnTaker {
   node::PageNames tick(const node::PageNames& pages);
 
  private:
-  /// A backup from within the last turn passes for the latest, until the servers show what it lacks.
-  static constexpr Slot kLongestTurn = slot_at(millis(30'000));
   enum class Step : std::uint8_t { kIdle, kSaving, kSwapping, kRefusing };
 
   bool is_adopted(const node::Turn& stored) const;

@@ -589,6 +589,16 @@ TEST_F(Durable, RefusesABackupThatIsUnpackedBesideALaterLog) {
   EXPECT_EQ(Life(folder).next, 3);
 }
 
+TEST_F(Durable, PilesUpNoFilesWhileItsStartsFail) {
+  Life(folder).save(1);
+  const Image whole = read();
+  write(folder / "1.log", Image(whole.size()));
+  for (int starts = 0; starts < 10; ++starts) EXPECT_THROW(const Life life(folder), InputError);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder), {}), 3);
+  write(folder / "1.log", whole);
+  EXPECT_EQ(Life(folder).next, 1);
+}
+
 TEST_F(Durable, TakesTheLaterOfTwoLogsThatACrashHasLeft) {
   Life(folder).save(1);
   const Image first = read();

@@ -151,6 +151,32 @@ TEST_F(Heirs, AnApplicationThatIsSlowOnEveryNodeGetsDone) {
   EXPECT_EQ(held[1] + held[2], 4);
 }
 
+TEST_F(Heirs, ADeadNodesSitesAreTakenThoughMostServersAreDown) {
+  for (const int server : {0, 1, 2}) stage.kill(NodeId::server(server));
+  EXPECT_THAT(after(millis(700), Counter::sites_taken_over), ElementsAre(0, 0, 0));
+  kill(0);
+  EXPECT_THAT(after(millis(130)), ElementsAre(0, 2, 2));
+  start(0);
+  EXPECT_THAT(after(millis(600)), ElementsAre(2, 1, 1));
+}
+
+TEST_F(Heirs, TheHalvesOfASplitPoolDoNotTakeSitesFromEachOther) {
+  const auto half_of = [](NodeId node) { return node.index() < (node.kind() == NodeKind::kServer ? 2 : 1); };
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    return half_of(packet.envelope.from) == half_of(to);
+  };
+  EXPECT_THAT(after(millis(1500), Counter::sites_taken_over), ElementsAre(2, 0, 0));
+  stage.passes = {};
+  EXPECT_THAT(after(millis(600)), ElementsAre(2, 1, 1));
+}
+
+TEST_F(Heirs, ANodeThatAloneMissesMostServersLosesItsSitesOnce) {
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    return packet.envelope.from != NodeId::upper(0) || to.index() < 2;
+  };
+  EXPECT_THAT(after(millis(1500), Counter::sites_taken_over), ElementsAre(0, 1, 1));
+}
+
 TEST_F(Heirs, ASiteThatItsDeadNodeNeverHadIsTaken) {
   for (int upper = 0; upper < kUppers; ++upper) kill(upper);
   stage.turns.erase(3);

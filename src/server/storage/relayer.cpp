@@ -81,7 +81,12 @@ void Relayer::on_hello(NodeId from, const protocol::Hello& hello) {
 
 void Relayer::on_pulse(NodeId from, const protocol::Pulse& pulse) {
   Upper& asker = uppers_[from.index()];
-  if (pulse.is_fit) asker.fit = context_.now;
+  asker.pulsed = context_.now;
+  asker.servers = pulse.servers;
+  const auto outdoes_it = [&](const Upper& any) {
+    return context_.now <= any.pulsed + protocol::Present::kLately && any.servers >= 2 * asker.servers;
+  };
+  if (std::ranges::none_of(uppers_, outdoes_it)) asker.fit = context_.now;
   const protocol::Present present{static_cast<std::uint16_t>((uppers_.size() + 7) / 8)};
   WireWriter out = asker.outbox.add(present, present.length);
   std::uint8_t bits = 0;

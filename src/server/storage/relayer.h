@@ -58,7 +58,9 @@ class Relayer {
     RepeatPace pace;
     Life life = 0;
     Nanos heard = kLongAgo;
-    Nanos fit = kLongAgo;  ///< when it last said so
+    Nanos pulsed = kLongAgo;
+    int servers = 0;       ///< as in that pulse
+    Nanos fit = kLongAgo;  ///< when it last was
     Nanos repeated = kLongAgo;
     Nanos greeted = kLongAgo;
     Nanos told_handed_on = kLongAgo;
