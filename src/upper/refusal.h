@@ -32,8 +32,11 @@ class Refusal {
 
   bool stands() const { return term_ != 0; }
   bool is_of(node::Term term) const { return term_ == term; }
-  /// Another node that has the site so soon after may only be trying too.
-  bool is_recent(Slot now) const { return now - at_ <= kLongestPause + kFirstPause; }
+  /// Whether the operator has something to mend. Another node that has the site soon after may only be trying
+  /// too.
+  bool pages(const Words& words, Slot now, bool is_wanted) const {
+    return stands() && words == words_ && (is_wanted || now - at_ <= kLongestPause + kFirstPause);
+  }
   /// A try fences the site's holder, so one that serves is left in peace for far longer.
   bool bars(const Words& words, Slot now, bool is_served) const {
     const Slot pause =

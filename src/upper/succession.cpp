@@ -289,10 +289,8 @@ void Succession::report() {
     // A site that another node serves, and that is not this one's, is in no trouble.
     const bool is_wanted = holder_of(site) == self() || !attendance_.is_present(holder_of(site)) ||
                            is_offered(site) || (its.home == self() && takes_sites(self()));
-    refused += (its.refusal.stands() && (is_wanted || its.refusal.is_recent(boots_.now()))) ||
-                       (seat != nullptr && seat->is_overdue())
-                   ? 1
-                   : 0;
+    const bool is_overdue = seat != nullptr && seat->is_overdue();
+    refused += is_overdue || its.refusal.pages(words_on(its), boots_.now(), is_wanted) ? 1 : 0;
     has_any |= seat != nullptr || holder_of(site) == self();
   }
   context_.counters.set(Counter::sites_covered, covered);
