@@ -45,14 +45,19 @@ std::optional<fs::path> find_sign_of_deployment(const fs::path& out, bool is_con
       if (is_there(out / name)) return out / name;
     }
   }
-  if (is_there(out / daemon::kKeyFolder) && !is_there(book)) return out / daemon::kKeyFolder;
+  const bool is_half_written =
+      is_configuring && is_there(out / "run.json") &&
+      std::ranges::none_of(kTraces, [&](const char* name) { return is_there(out / name); });
+  if (is_there(out / daemon::kKeyFolder) && !is_there(book) && !is_half_written)
+    return out / daemon::kKeyFolder;
   return daemon::find_spool_of_a_pool(out);
 }
 
 // Only a pool on loopback gets its keys from `configure`. Any others are the operator's.
 bool has_keys_of_its_own(const fs::path& out) {
   const fs::path file = out / daemon::kAddressBookFile;
-  if (!is_there(out / daemon::kKeyFolder) || !is_there(file) || live::read_epoch(file) == 0) return false;
+  if (!is_there(file)) return true;
+  if (!is_there(out / daemon::kKeyFolder) || live::read_epoch(file) == 0) return false;
   const live::AddressBook book = live::read_address_book(file);
   return !book.unresolved.empty() ||
          std::ranges::any_of(book.nodes, [](const auto& entry) { return !entry.second.is_loopback(); });
@@ -111,7 +116,10 @@ void RunOptions::prepare_out(bool is_configuring) const {
   require_force(kFoldersByNode);
   require_force(kInputs);
   const bool keeps_keys = has_keys_of_its_own(out);
-  for (const char* name : kResults) fs::remove(out / name);
+  // If `configure` is cut off, its facts show that what is left is its own.
+  for (const std::string_view name : kResults) {
+    if (!is_configuring || name != "run.json") fs::remove(out / name);
+  }
   for (const std::string_view name : kFoldersByNode) {
     if (!keeps_keys || name != daemon::kKeyFolder) remove_files_of_nodes(out / name);
   }

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import FaultTest, Pool, ranpool
+from harness import FaultTest, Pool, ranpool, run
 
 TRIAL = """
 duration_s: 0.01
@@ -78,3 +78,17 @@ class OutputFolders(FaultTest):
         keys = {path: path.read_bytes() for path in Path("pool/node-keys").iterdir()}
         ranpool(*configure, "--force")
         self.assertEqual({path: path.read_bytes() for path in Path("pool/node-keys").glob("*")}, keys)
+
+    def test_configure_that_was_cut_off_is_repeated(self) -> None:
+        for files in range(3, 100):
+            disk = Path(f"disk-{files}")
+            disk.mkdir()
+            run("mount", "-t", "tmpfs", "-o", f"nr_inodes={files}", "disk", disk)
+            configure = "configure", trial(), "--out", disk / "pool"
+            if ranpool(*configure, check=False).status == 0:
+                break
+            run("mount", "-o", "remount,nr_inodes=1000", disk)
+            ran = ranpool(*configure, "--force", check=False)
+            self.assertEqual(ran.status, 0, ran.output)
+            ranpool("site", disk / "pool", 0, "--dry-run")
+        self.assertGreater(files, 10)

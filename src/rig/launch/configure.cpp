@@ -138,17 +138,19 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
 
   if (scenario.transport == Transport::kUdp)
     live::check_multicast(book, daemon::queues_of(settings, NodeId::server(0)));
-  if (!hosts.any() && scenario.transport == Transport::kUdp)
-    ops::generate_keys(folder / daemon::kKeyFolder, scenario.settings.sites);
-  live::write_address_book(folder / kAddressBookFile, book, host_of);
-  ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
-  write_scenario(folder, scenario);
-  write_deployment(folder, scenario);
-  note_uppers(folder, scenario);
+  // The facts come first and the book last, so a folder that is half written is known for one, and starts
+  // no node.
   RunFacts facts;
   facts.live = true;
   facts.time_scale = book.time_scale;
   write_run_facts(folder, facts);
+  if (!hosts.any() && scenario.transport == Transport::kUdp)
+    ops::generate_keys(folder / daemon::kKeyFolder, scenario.settings.sites);
+  ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
+  write_scenario(folder, scenario);
+  write_deployment(folder, scenario);
+  note_uppers(folder, scenario);
+  live::write_address_book(folder / kAddressBookFile, book, host_of);
 }
 
 }  // namespace ranpool::rig
