@@ -1,7 +1,11 @@
 #include "daemon/stop_signal.h"
 
+#include <unistd.h>
+
 #include <csignal>
+#include <cstdlib>
 #include <initializer_list>
+#include <string>
 
 namespace ranpool::daemon {
 namespace {
@@ -10,6 +14,11 @@ namespace {
 struct alignas(64) {
   std::atomic<bool> raised = false;
 } flag;
+
+bool is_systemd_service() {
+  const char* started = std::getenv("SYSTEMD_EXEC_PID");
+  return started != nullptr && started == std::to_string(getpid());
+}
 
 void handle_with(void (*handler)(int)) {
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
@@ -21,6 +30,8 @@ void handle_with(void (*handler)(int)) {
 }  // namespace
 
 const std::atomic<bool>& stop_signal() {
+  // A service has no terminal to lose, and systemd would not start it again.
+  if (is_systemd_service()) std::signal(SIGHUP, SIG_IGN);
   handle_with([](int) { flag.raised = true; });
   return flag.raised;
 }

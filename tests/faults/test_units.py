@@ -1,9 +1,12 @@
 """The units' command lines run on a host that is set up as the manual says (P95)."""
 
+import os
 import re
+import shlex
+import signal
 from pathlib import Path
 
-from harness import FaultTest, ranpool, run
+from harness import FaultTest, Pool, ranpool, run
 from harness.system import REPOSITORY, Ran
 from harness.tools import write
 
@@ -52,3 +55,28 @@ class Units(FaultTest):
         is_shared = setting(server, "EnvironmentFile") == setting(upper, "EnvironmentFile")
         ran = dry_run(upper, {variable: "--spool disk"} if is_shared else {})
         self.assertEqual(ran.status, 0, ran.output)
+
+    def test_units_take_a_folder_from_root_and_from_nobody_else(self) -> None:
+        own, others = 65534, 65533
+        as_own = "setpriv", f"--reuid={own}"
+        if run(*as_own, "true", check=False).status != 0:
+            self.skipTest("only root can be two users")
+        for file in (REPOSITORY / "deploy/systemd").iterdir():
+            text = file.read_text()
+            self.assertNotRegex(text, r"(?m)^StateDirectory=")
+            text = text.replace("/var/lib/ranpool", "pool").replace("${USER}", "nobody")
+            take, check = map(shlex.split, re.findall(r"^ExecStartPre=[-+]*(.*)$", text, re.MULTILINE))
+            for owner, then, status in (0, own, 0), (others, others, 2):
+                run("chown", "-R", owner, "pool")
+                run(*take)
+                self.assertEqual(os.stat("pool/pool.yaml").st_uid, then)
+                self.assertEqual(run(*as_own, *check, check=False).status, status)
+
+    def test_service_runs_on_after_a_hangup(self) -> None:
+        pool = Pool(servers=2)
+        for server in pool.servers:
+            server.wrapper = ["sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "systemd"]
+        self.serving(pool)
+        pool.servers[0].send(signal.SIGHUP)
+        pool.allow(0.4)
+        pool.expect_service()
