@@ -90,12 +90,21 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has the last copy of a block that no server decodes"
           description: "Its user waits. Start a server with the decoder and `decoder.max_iterations` that passed it. Removing the site with `--force` gives the block up."
-      - alert: RanpoolNodeDown
-        # A node with an older map may still take a member for a spare.
+      # A node with an older map may still take a member for a spare.
+      - record: ranpool:spare:latest
         expr: >-
-          up{job="ranpool"} == 0 unless on (member) label_replace(
-            ranpool_spare unless on (member) ranpool_map_version < scalar(max(ranpool_map_version)),
-            "member", "$1", "spare", "(.+)")
+          group by (member) (label_replace(
+            ranpool_spare unless on (member, instance) ranpool_map_version < scalar(max(ranpool_map_version)),
+            "member", "$1", "spare", "(.+)"))
+      # For a target without the label `member`, the nodes that answered there last.
+      - record: ranpool:member:last
+        expr: >-
+          group by (instance, member) (label_replace(ranpool_build_info{member=""}, "member", "$1", "node", "(.+)"))
+          or (ranpool:member:last and on (instance) up{job="ranpool"} == 0)
+      - alert: RanpoolNodeDown
+        expr: >-
+          up{job="ranpool"} == 0 unless on (member) ranpool:spare:latest
+          unless on (instance) (ranpool:member:last and on (member) ranpool:spare:latest)
         for: 10s
         labels: {severity: page}
         annotations:
@@ -191,7 +200,7 @@ groups:
       - alert: RanpoolUpperLayersBehind
         expr: >-
           (rate(ranpool_refused_memory_total[30s]) or irate(ranpool_refused_memory_total[3m])) > 0
-          and (min_over_time(ranpool_held_bytes[30s]) or ranpool_held_bytes) > 16 * 1024 * 1024
+          and (min_over_time(ranpool_held_bytes[30s]) or ranpool_held_bytes) > ranpool_held_limit_bytes / 16
         for: 10s
         labels: {severity: page}
         annotations:
@@ -270,7 +279,11 @@ groups:
           summary: "{{ $labels.node }} drops work for lack of memory"
           description: "The node's arena is full. Lower the load or `pool.held_mb`."
       - alert: RanpoolClockOffset
-        expr: abs(ranpool_clock_offset_seconds) > 0.0001
+        # The only site measures itself against the servers' hosts, and all others against it.
+        expr: >-
+          abs(ranpool_clock_offset_seconds{kind="site"} or ranpool_clock_offset_seconds{kind!="site"} + scalar(
+            sum(ranpool_clock_offset_seconds{kind="site"}) and count(ranpool_clock_offset_seconds{kind="site"}) == 1
+            or vector(0))) > 0.0001
         for: 1m
         labels: {severity: ticket}
         annotations:

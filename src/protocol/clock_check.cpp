@@ -366,6 +366,15 @@ bool ClockCheck::return_to_host() {
          step(host_lead_);
 }
 
+// Hosts that have all had a leap second are not wrong, nor are those whose servers follow their only site.
+Nanos ClockCheck::lead_of_all_hosts() const {
+  const Nanos lower = median_of_set([](const Witness& one) { return one.said.host_lead; }).value_or(0);
+  if (!is_near(lower)) return lower;
+  const Nanos upper = -median_of_set([](const Witness& one) { return -one.said.host_lead; }).value_or(0);
+  const Nanos of_most = std::clamp<Nanos>(0, lower, upper);
+  return of_most != 0 && is_site_ && is_only_site(context_.self) ? of_most : 0;
+}
+
 bool ClockCheck::follow_majority() {
   // The tightest bounds that a majority supports. A witness that is silent or has no time supports none.
   const auto least_of = [](const Witness& witness) { return witness.is_set ? witness.least : kLongAgo; };
@@ -378,9 +387,7 @@ bool ClockCheck::follow_majority() {
   if (least > most || most - least > 2 * context_.settings.fibre_delay + kMostQueueing) return false;
 
   const Nanos lead = least + (most - least) / 2;
-  // Hosts that have all had a leap second are not wrong.
-  const Nanos of_all = median_of_set([](const Witness& one) { return one.said.host_lead; }).value_or(0);
-  context_.counters.set(Counter::clock_offset_ns, host_lead_ - lead - (is_near(of_all) ? 0 : of_all));
+  context_.counters.set(Counter::clock_offset_ns, host_lead_ - lead - lead_of_all_hosts());
   const Nanos before = std::exchange(last_lead_, lead);
   rounds_far_ahead_ = is_site_ && lead < -kFar ? std::min(rounds_far_ahead_, kRoundsUntilOutvoted) + 1 : 0;
   if (least <= 0 && most >= 0) return false;

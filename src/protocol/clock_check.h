@@ -92,6 +92,7 @@ class ClockCheck {
   bool take_the_time();
   bool return_to_host();
   bool follow_majority();
+  Nanos lead_of_all_hosts() const;
   bool join(Nanos lead);
   bool step(Nanos by);
 

@@ -27,6 +27,7 @@ HEALTHY: Series = {
     "rx_on_time_total": 9000,
     "code_blocks_decoded_total": 20000,
     "single_copy_blocks": 3,
+    "held_limit_bytes": 256 << 20,
     "key_version": 4,
     "up": 1,
 }
@@ -70,6 +71,7 @@ FAULTS: list[tuple[str, Series]] = [
         {"downlink_not_submitted_total": 2000, "slots_aired_total": 0, "downlink_blank_total": 0},
     ),
     ("UpperLayersBehind", {"refused_memory_total": 100, "held_bytes": 250e6}),
+    ("UpperLayersBehind", {"refused_memory_total": 100, "held_bytes": 8e5, "held_limit_bytes": 1 << 20}),
     ("SpoolBehind", {"spool_overdue_seconds_total": 1}),
     ("SpoolTrouble", {"spool_errors_total": 1}),
     ("SettingsDisagree", {"mismatched_datagrams_total": 100}),

@@ -1,6 +1,6 @@
 """The only site's clock does not hold up the servers' repair (P15, P91)."""
 
-from harness import FaultTest
+from harness import FaultTest, Pool
 from harness.tools import history, simulate, write
 
 SCENARIO = """duration_s: 0.2
@@ -29,3 +29,13 @@ class OnlySitesClock(FaultTest):
         usual = repair_us(victim, 50_000, CLOCK_IS_RIGHT)
         waits = [repair_us(victim, at_us) for at_us in range(50_000, 110_000, 10_000)]
         self.assertLess(max(waits), usual + 5000, waits)
+
+    def test_only_site_shows_that_its_clock_is_the_wrong_one(self) -> None:
+        pool, ahead_s = self.serving(Pool()), 0.004
+        pool.site.host.set_clock(ahead_s)
+        pool.until(
+            "its servers follow it",
+            lambda: all(server.metric("clock_correction_seconds") > 0.9 * ahead_s for server in pool.servers),
+        )
+        pool.allow(0.6)
+        pool.expect("the site shows it", lambda: pool.site.metric("clock_offset_seconds") > 0.9 * ahead_s)

@@ -14,6 +14,7 @@
   X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")                \
   X(held_blocks, "server or upper: blocks held now")                                                   \
   X(held_bytes, "server or upper: bytes held now")                                                     \
+  X(held_limit_bytes, "server: pool.held_mb in bytes now")                                             \
   X(single_copy_blocks, "server: blocks held with no known second copy, now")                          \
   X(spooled_blocks, "server: blocks taken for the disk spool")                                         \
   X(spool_writes, "server: writes to the spool that were synced")                                      \

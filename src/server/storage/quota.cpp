@@ -16,6 +16,8 @@ Quota::Quota(protocol::Context& context, Relayer& relayer, spool::Spool& spool)
       spool_(spool),
       // Admission keeps to `held_bytes`. As much again is for the copies of servers that die or drain.
       ceiling_(2 * context.settings.held_bytes + 2 * kReserve + kMostGrowthOnRestore * spool.bytes_found()) {
+  context_.counters.set(node::Counter::held_limit_bytes,
+                        static_cast<std::int64_t>(context.settings.held_bytes));
   grow();
 }
 

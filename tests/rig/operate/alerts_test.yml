@@ -71,6 +71,33 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="RanpoolNodeDown", member="server-2"}', value: 1}
+  - name: targets without the label member, of which one has drained and one has died
+    interval: 5s
+    input_series:
+      - {series: 'up{job="ranpool", instance="a"}', values: 1+0x5 0+0x200}
+      - {series: 'up{job="ranpool", instance="b"}', values: 1+0x5 0+0x200}
+      - {series: 'ranpool_build_info{instance="a", node="server-3"}', values: 1+0x5 stale}
+      - {series: 'ranpool_build_info{instance="b", node="server-4"}', values: 1+0x5 stale}
+      - {series: 'ranpool_spare{member="server-0", spare="server-3"}', values: 1+0x205}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[15m]))
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RanpoolNodeDown", instance="b"}', value: 1}
+  - name: the only site's clock is wrong, and one server's with it
+    interval: 5s
+    input_series:
+      - {series: 'ranpool_clock_offset_seconds{kind="site", node="site-0"}', values: 0.0004+0x50}
+      - {series: 'ranpool_clock_offset_seconds{kind="server", node="server-0"}', values: -0.0004+0x50}
+      - {series: 'ranpool_clock_offset_seconds{kind="server", node="server-1"}', values: -0.0004+0x50}
+      - {series: 'ranpool_clock_offset_seconds{kind="server", node="server-2"}', values: 0+0x50}
+      - {series: 'ranpool_clock_offset_seconds{kind="upper", node="upper-0"}', values: -0.0004+0x50}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RanpoolClockOffset", node="site-0"}', value: 1}
+          - {labels: '{alertname="RanpoolClockOffset", node="server-2"}', value: 1}
   - name: a loss in service, one before the first scrape, and waits that stay
     interval: 5s
     input_series:
