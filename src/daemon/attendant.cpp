@@ -299,13 +299,39 @@ void Attendant::keep_watch() {
   }
 }
 
+void Attendant::look_for_later_start() {
+  const NodeId first = process_.nodes.front();
+  if (process_.folder_ids.at(first) == 0 ||
+      !later_start_.look(process_.memory.counters(first).get(node::Counter::fresh_datagrams) >
+                         heard_at_start_))
+    return;
+  for (const auto& [node, id] : process_.folder_ids) process_.known_map.retire(node, id);
+}
+
+// The spool is written only while the application is away, which is too late to learn of a bad disk.
+void Attendant::try_spool() {
+  if (!has_spool(process_.options, process_.deployment)) return;
+  try {
+    const std::filesystem::path folder = require_writable_spool(process_.options);
+    if (space(folder).available == 0) throw InputError("the spool has no room in " + folder.string());
+    told_of_unwritable_spool_ = false;
+  } catch (const std::runtime_error& error) {
+    process_.memory.counters(process_.nodes.front()).add_shared(node::Counter::spool_errors, 1);
+    if (!std::exchange(told_of_unwritable_spool_, true)) monitor_.log(spdlog::level::err, error.what());
+  }
+}
+
 void Attendant::look_after(bool stopped) {
+  const history::Syncer::Use use(syncer_);
+  if (!stopped) {
+    look_for_later_start();
+    try_spool();
+  }
   look_for_names();
   learn_dealing();
   if (process_.deployment.history_limit() == 0) return;
   // The facts are for checking the run, and the node carries on without them.
   try {
-    const history::Syncer::Use use(syncer_);
     save_facts(stopped);
     told_of_disk_ = false;
   } catch (const std::exception& error) {
@@ -320,6 +346,12 @@ void Attendant::finish() {
   archivist_.finish();
   for (const NodeId node : process_.nodes) {
     const node::Counters& counters = process_.memory.counters(node);
+    if (node.kind() == NodeKind::kUpper && leaves_blocks_unsynced(counters)) {
+      monitor_.log(spdlog::level::err,
+                   fmt::format("{} stops with acknowledged blocks that its application has not synced. Keep "
+                               "the sites' hosts on, and the spools, until it has run again",
+                               node.name()));
+    }
     if (node.kind() != NodeKind::kSite || !has_unsynced_blocks(counters)) continue;
     monitor_.log(
         spdlog::level::warn,

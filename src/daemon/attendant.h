@@ -5,6 +5,7 @@
 #include "daemon/dealing.h"
 #include "daemon/editions.h"
 #include "daemon/joined.h"
+#include "daemon/later_start.h"
 #include "daemon/map_following.h"
 #include "daemon/state_file.h"
 #include "daemon/withdrawal_keeper.h"
@@ -77,6 +78,8 @@ class Attendant {
   void tell_of_start();
   void look_for_names();
   void learn_dealing();
+  void look_for_later_start();
+  void try_spool();
   bool remember(const Dealing& dealing);
   void keep_watch();
   void look_after(bool stopped);
@@ -94,6 +97,10 @@ class Attendant {
   live::AddressBook resolved_ = process_.book;  ///< with the names that have been found since the start
   std::map<std::string, std::int64_t> counters_at_start_;
   std::map<NodeId, live::Address> joined_;
+  std::int64_t heard_at_start_ =
+      process_.memory.counters(process_.nodes.front()).get(node::Counter::fresh_datagrams);
+  LaterStart later_start_{process_.options.folder, process_.nodes.front(),
+                          process_.memory.ring(process_.nodes.front()).life()};
   ops::Health health_;
   ops::Monitor monitor_;
   membership::FollowerThread follower_ = follow_map();
@@ -103,6 +110,7 @@ class Attendant {
   std::uint32_t fingerprint_tried_ = 0;
   bool told_of_disk_ = false;
   bool told_of_spool_ = false;
+  bool told_of_unwritable_spool_ = false;
   bool told_of_end_ = false;
   history::SyncPatience patience_;
   history::Syncer syncer_{patience_};

@@ -19,6 +19,11 @@ bool has_unsynced_blocks(const node::Counters& counters) {
       [&](Counter gauge) { return counters.get(gauge) != 0; });
 }
 
+bool leaves_blocks_unsynced(const node::Counters& counters) {
+  return counters.get(Counter::sites_serving) == 0 &&
+         (counters.get(Counter::unsynced_blocks) > 0 || counters.get(Counter::held_blocks) > 0);
+}
+
 Lingering::Lingering(const std::atomic<bool>& asked, const NodeMemory& memory,
                      const std::vector<NodeId>& nodes, live::Timebase timebase, std::int64_t replaced,
                      std::function<void()> on_asked, std::function<bool()> must_stop)

@@ -8,6 +8,8 @@ namespace ranpool::daemon {
 
 /// Whether a server or a site has a copy that the application may still need.
 bool has_unsynced_blocks(const node::Counters& counters);
+/// The same for an upper node that stops after its sites. It cannot know whether a disk has those blocks.
+bool leaves_blocks_unsynced(const node::Counters& counters);
 
 /// Stands between a request to stop and the runtime, so that a pool whose nodes are all told at once leaves
 /// no block open. A site starts no new block and waits until its last ones are safe. A server or an upper

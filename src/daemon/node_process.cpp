@@ -161,7 +161,10 @@ bool NodeProcess::run() {
                ? make_runtime<live::ServerRuntime>(process, setups().front(), cores)
                : make_runtime<live::SharedRuntime>(process, setups());
   });
-  return counters.get(node::Counter::lost_blocks) == lost_before &&
+  // The launcher judges its run by the history.
+  const bool is_unsynced =
+      !options_.supervised && options_.node.kind() == NodeKind::kUpper && leaves_blocks_unsynced(counters);
+  return counters.get(node::Counter::lost_blocks) == lost_before && !is_unsynced &&
          counters.get(node::Counter::missing_blocks) == 0 &&
          counters.get(node::Counter::runs_in_doubt) == 0 && counters.get(node::Counter::ledgers_behind) == 0;
 }
@@ -229,7 +232,8 @@ std::string NodeProcess::why_replaced() const {
     has_blocks |= has_unsynced_blocks(memory_.counters(node));
   }
   return fmt::format(
-      "{} has since run from another folder. {}To take its place on purpose, make sure that it is gone, "
+      "{} has since run from another folder or host. {}To take its place on purpose, make sure that it is "
+      "gone, "
       "remove{}, and start this one again",
       name,
       has_blocks

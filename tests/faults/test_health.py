@@ -1,6 +1,6 @@
 """/readyz says whether a node takes part in the pool, and /healthz blames it for no fault of others."""
 
-from harness import FaultTest, Node, Pool
+from harness import FaultTest, Node, Pool, run
 
 OK = 200, "ok\n"
 
@@ -50,3 +50,17 @@ class Health(FaultTest):
             self.expect_unready(pool, node, "it hears no server")
         heal()
         self.expect_all_ready(pool)
+
+    def test_server_tells_of_a_read_only_spool_before_it_is_needed(self) -> None:
+        pool = self.use(Pool())
+        server = pool.servers[0]
+        server.options = ["--spool", server.host.small_disk("fast", 16)]
+        run("mount", "-o", "remount,ro", server.options[1])
+        pool.start(server)
+        pool.expect("it counts errors", lambda: server.metric("spool_errors_total") > 1)
+        pool.expect("it says why", lambda: "cannot keep the spool in" in server.log())
+
+    def test_server_shows_the_limit_that_its_alert_goes_by(self) -> None:
+        pool = self.use(Pool(settings={"pool.held_mb": 1, "pool.cores_per_server": 2}))
+        pool.start(pool.servers[0])
+        pool.expect("it shows it", lambda: pool.servers[0].metrics().get("held_limit_bytes") == 1 << 20)

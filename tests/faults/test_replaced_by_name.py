@@ -81,3 +81,18 @@ class ReplacedByName(FaultTest):
         pool.start(old)
         self.expect_retired(pool, old)
         pool.judge()
+
+    def reconnect_on_a_shared_folder(self, kind: str) -> None:
+        pool = self.named_pool(servers=3, etcd=False)
+        old = pool.site if kind == "site" else pool.servers[0]
+        pool.allow(2, (pool.folder / f"{old.name}.life").exists)
+        replace(pool, old)
+        pool.plug(old)
+        self.expect_retired(pool, old)
+        pool.judge(may_be_late=kind == "site")
+
+    def test_replaced_site_is_reconnected_on_a_shared_folder(self) -> None:
+        self.reconnect_on_a_shared_folder("site")
+
+    def test_replaced_server_is_reconnected_on_a_shared_folder(self) -> None:
+        self.reconnect_on_a_shared_folder("server")
