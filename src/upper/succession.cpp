@@ -296,6 +296,8 @@ void Succession::report() {
   context_.counters.set(Counter::sites_covered, covered);
   context_.counters.set(Counter::sites_declined, refused);
   if (node::Duty::is_to_leave(order) && !has_any) duties_[self()]->report_left(order);
+  context_.counters.set(Counter::draining, node::Duty::is_to_leave(order) && has_any ? 1 : 0);
+  context_.counters.set(Counter::out_of_service, node::Duty::is_to_leave(order) && !has_any ? 1 : 0);
 }
 
 void Succession::tick() {

@@ -1,6 +1,7 @@
 """/readyz says whether a node takes part in the pool, and /healthz blames it for no fault of others."""
 
 from harness import FaultTest, Node, Pool, run
+from harness.growth import sharing
 
 OK = 200, "ok\n"
 
@@ -50,6 +51,14 @@ class Health(FaultTest):
             self.expect_unready(pool, node, "it hears no server")
         heal()
         self.expect_all_ready(pool)
+
+    def test_drained_upper_node_is_not_ready(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
+        pool.drain(pool.upper)
+        self.expect_unready(pool, pool.upper, "it is out of service")
+        self.assertEqual(pool.upper.metric("out_of_service"), 1)
+        pool.add(pool.upper)
+        pool.expect("it is ready", lambda: pool.upper.get("/readyz") == OK)
 
     def test_server_tells_of_a_read_only_spool_before_it_is_needed(self) -> None:
         pool = self.use(Pool())
