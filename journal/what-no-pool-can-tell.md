@@ -28,6 +28,10 @@ In history A a site's virtual machine is paused, both holders lose their disks, 
 
 State that is put back as files is [told apart](bugs/L406-old-state-serves-at-once.md).
 
+## An end whose ledger was given up
+
+The operator adopts an old or empty ledger. In history A the lost one had ended a user, and its site had not yet been told. In B it had not ended that user. The adopted ledger and the site are the same in both, and in B the user rightly goes on. So it does in A, and if the first ledger comes back, it gets blocks after its end. `RanpoolLedgerBehind` pages in both.
+
 ## Every disk and the store are lost
 
 If the sites' memory goes too, every bit equals that of a pool which has not yet started, and a first start must not page.

@@ -40,8 +40,9 @@ struct PairNotice {
   Pair pair;
   Phase phase = Phase::kServing;
   RollEcho roll = {};
-  node::MapVersion left = 0;  ///< the version of its map, if it has left service
-  constexpr auto fields() { return std::tie(slot, pair, phase, roll, left); }
+  node::MapVersion left = 0;    ///< the version of its map, if it has left service
+  Warrant::Number warrant = 0;  ///< if it serves
+  constexpr auto fields() { return std::tie(slot, pair, phase, roll, left, warrant); }
 };
 
 /// Site, just before each PairNotice until this boot of the upper node has sent the run anything. The upper
@@ -50,11 +51,10 @@ struct RunStart {
   static constexpr std::uint8_t kType = 120;
   Boot upper = 0;  ///< so that a replay begins no run. With any other, the upper node only says Hello
   node::FolderId folder = 0;
-  Generation least = 0;         ///< if it is fresh, the lowest that its MAC can give new users
-  Warrant::Number warrant = 0;  ///< if it serves
+  Generation least = 0;  ///< if it is fresh, the lowest that its MAC can give new users
   bool is_leaving = false;
   bool has_age = false;  ///< as node::Host::memory_age, so it would not serve from older memory
-  constexpr auto fields() { return std::tie(upper, folder, least, warrant, is_leaving, has_age); }
+  constexpr auto fields() { return std::tie(upper, folder, least, is_leaving, has_age); }
 };
 
 /// Upper node, to a run that is fresh, waiting or sealed: the application has synced that.

@@ -117,7 +117,11 @@ void KeptMemory::settle_in(std::uint64_t home, std::atomic<std::uint64_t>* age) 
   // A crash may fall between the two stores.
   const bool is_behind = age != nullptr && *age != 0 && header_.age - static_cast<std::uint32_t>(*age) > 1;
   if (header_.home != home || is_behind || (age != nullptr && *age == 0)) forget_roll();
-  if (is_behind) header_.has_users = 0;
+  if (is_behind) {
+    header_.has_users = 0;
+    // The same memory may be put back again.
+    header_.age = static_cast<std::uint32_t>(*age);
+  }
   header_.home = home;
   if (age != nullptr && *age != 0) *age = kHasAge | header_.age;
 }

@@ -93,7 +93,7 @@ bool Alarm::ask_whether_gone(Slot silence) {
 }
 
 void Alarm::settle_earlier() {
-  settled_at_ = context_.now;
+  settled_at_ = kNever;
   for (Run run : ledger_.runs()) {
     run.is_settled |= run.id != ledger_.head().present || run.id == 0;
     ledger_.set_run(run);
@@ -257,7 +257,7 @@ void Alarm::count_time(Slot silence) {
   const bool is_first = counted_ == kNever;
   const Nanos passed = is_first ? 0 : std::clamp<Nanos>(now - counted_, 0, kTenth);
   counted_ = now;
-  if (is_first) settled_at_ = context_.now;
+  if (settled_at_ == kNever && node::AirClock::is_set(context_.now)) settled_at_ = context_.now;
   const bool is_heard = silence <= std::exchange(last_silence_, silence) && !is_first;
   silences_ += is_heard ? 1 : 0;
   silent_for_ = is_heard ? 0 : silent_for_ + passed;

@@ -74,7 +74,7 @@ class Alarm {
   Nanos unsettled_for_ = 0;
   Nanos silent_for_ = 0;
   Nanos counted_ = kNever;
-  Nanos settled_at_ = kNever;  ///< when a run last was, or this life's first tick
+  Nanos settled_at_ = kNever;  ///< the first tick with a set clock since a run last was
   Slot gone_at_ = -1;          ///< as Boots::now: the last round in which no server heard the site
   bool wants_pairs_ = false;
   /// Only the servers can show that an application has gone back while its site is away.

@@ -181,6 +181,7 @@ Stream* Places::claim(const protocol::Splice& mark) {
     return nullptr;
   }
   set_claim(user, {.generation = name.second, .is_marked = true, .begun = begun});
+  stream->forget_leave();
   stream->set_origin(mark.origin);
   if (stream->has_copies_beside(present(), begun)) rivalled_.try_emplace(user, boots_.now());
   return stream;

@@ -66,7 +66,7 @@ bool SiteLink::on_relay(NodeId server, const Relay& relay, Bytes block) {
 }
 
 bool SiteLink::on_datagram(const node::Datagram& datagram) {
-  Reading reading;
+  Reading reading{datagram.envelope.boot};
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == PairNotice::kType && reading.run != 0) {
       return for_each_entry<PairNotice>(payload, [&](PairNotice notice) {
@@ -84,7 +84,9 @@ bool SiteLink::on_datagram(const node::Datagram& datagram) {
 
 bool SiteLink::on_message(Reading& reading, std::uint8_t type, Bytes payload) {
   if (type == RunContext::kType)
-    return for_each_entry<RunContext>(payload, [&](const RunContext& context) { reading = {context.run}; });
+    return for_each_entry<RunContext>(payload, [&](const RunContext& context) {
+      reading = {reading.boot, context.run};
+    });
   if (reading.run == 0) return false;
   if (type == RunStart::kType) {
     return for_each_entry<RunStart>(payload, [&](const RunStart& start) {
@@ -155,6 +157,8 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   if (!context_.is_server(owner) || !context_.is_server(standby) || owner == standby ||
       notice.phase > Phase::kServing)
     return false;
+  // One process goes on to new runs, and a late word of its last must not bring that back.
+  if (reading.run != run() && reading.boot == boot_ && notice.slot <= notice_.slot) return true;
   // It was removed before it served, and must ask for its users again.
   if (reading.run == run() && !is_present() && notice.phase != Phase::kServing) outbox_.set_run(0);
   if (reading.run != run() && reading.start && reading.start->upper == ledger_.reader())
@@ -167,11 +171,15 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   owes_answer_ = has_heard_ = true;
   if (notice.slot <= notice_.slot) return true;
   notice_ = notice;
+  boot_ = reading.boot;
   heard_ = boots_.now();
   // It was taken for dead, or its tail was accepted, and it may acknowledge more.
   if (!is_sealed(run()) && notice.phase == Phase::kServing &&
       (!is_present() || ledger_.run(run())->is_settled || ledger_.run(run())->is_accepted))
     record(run(), 0, notice.phase);
+  // Whoever has the warrant, it is not this one, and only the present run may be served.
+  if (is_retired_ || (notice.phase == Phase::kServing && notice.warrant != warrantor_.number()))
+    warrantor_.withdraw();
   if (!is_sealed(run()) && is_present()) on_echo(notice.roll);
 
   if (!calls_.is_synced(recorded_by_)) return true;
@@ -194,7 +202,9 @@ void SiteLink::on_echo(const RollEcho& echo) {
 
 bool SiteLink::has_last_word(RunId origin) const {
   if (!warrantor_.is_held()) return is_sealed(run()) && alarm_.are_earlier_settled();
-  return origin == run() || alarm_.are_unsettled_its_forebears();
+  // No other host can have a user that attached under this warrant.
+  const Run* first = ledger_.run(origin);
+  return (first != nullptr && first->warrant == warrantor_.number()) || alarm_.are_unsettled_its_forebears();
 }
 
 void SiteLink::answer(Phase phase) {
@@ -243,9 +253,6 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   } else if (is_new) {
     record(run, start.least, phase);
   }
-  // Whoever has the warrant, it is not this one, and only the present run may be served.
-  if (is_retired_ || (phase == Phase::kServing && start.warrant != warrantor_.number()))
-    warrantor_.withdraw();
 }
 
 void SiteLink::record(RunId run, Generation least, Phase phase) {
@@ -258,9 +265,11 @@ void SiteLink::record(RunId run, Generation least, Phase phase) {
   if (phase == Phase::kFresh && !context_.planted(PlantedBug::kReuseNumbers))
     base = is_blank && least == 0 && !places_.has_users() ? 0 : places_.orphan_all(least);
   // Two hosts take turns at the address, so a settled run may have served again unheard. This one's return
-  // does not answer for that, and run 0 stands for it until the servers have.
+  // does not answer for that, nor for the users that its removal took, and run 0 stands for it until the
+  // servers have.
   const RunId last = ledger_.head().present;
-  if (ledger_.run(run) != nullptr && last != run && last != 0) ledger_.set_run({});
+  if (ledger_.run(run) != nullptr && last != run && (last != 0 || !ledger_.run(run)->is_settled))
+    ledger_.set_run({});
   // So it does for whichever runs had users before a ledger's first.
   if (ledger_.is_blank() && places_.has_orphans()) ledger_.set_run({});
   const Run* known = ledger_.run(run);

@@ -55,6 +55,7 @@ class SiteLink {
  private:
   /// Of the datagram that is being read.
   struct Reading {
+    Boot boot = 0;
     RunId run = 0;
     std::optional<protocol::RunStart> start = {};
   };
@@ -98,6 +99,7 @@ class SiteLink {
   Alarm alarm_{context_, ledger_, handing_, places_, boots_, census_, warrantor_};
 
   protocol::PairNotice notice_;
+  Boot boot_ = 0;                  ///< that sent it
   Calls::Number recorded_by_ = 0;  ///< the run, or its seal
   protocol::WriteRation starts_;
   node::FolderId folder_ = 0;  ///< the last that it has noted for the site

@@ -41,6 +41,8 @@ class Stream {
   void on_mark(RunId run, Seq first, Seq next);
   /// The stream ends once it has reached that run's last mark.
   void on_leave(RunId run, Seq mark);
+  /// Another run has the user, and may not know that it left.
+  void forget_leave() { leave_.reset(); }
   void on_given_up(RunId run, Seq first, Seq next);
   /// The site has no samples up to there, and can no longer say which run had their ACKs.
   void on_gone(Seq next);

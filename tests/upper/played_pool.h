@@ -67,11 +67,12 @@ class PlayedPool : public testing::Test {
 
   /// The site's next run, or its present one to a new life of the upper node.
   void begin(RunId id, Phase phase = Phase::kServing, NodeId site = kSite) {
+    if (phase != Phase::kServing && site == kSite && id != run) warrant_ += 2;
     run = id;
     stage.play({site}, kUpper, [&](auto& outbox) {
       outbox.add(protocol::RunContext{run});
       outbox.add(protocol::RunStart{upper_boot});
-      outbox.add(protocol::PairNotice{++slot_, pair, phase});
+      outbox.add(protocol::PairNotice{++slot_, pair, phase, {}, 0, site == kSite ? warrant_ : 0});
     });
   }
   /// Meanwhile the servers that are up greet it and answer its census, and a site that `reports` closes each
@@ -81,7 +82,7 @@ class PlayedPool : public testing::Test {
       for (int server = 0; server < std::ssize(servers); ++server) say(server, protocol::Hello{true});
       for (; answered_ < stage.log.size(); ++answered_) answer(fake::Packet(stage.log[answered_]));
       if (reports && run != 0)
-        say(protocol::PairNotice{++slot_, pair, Phase::kServing, {upper_boot, roll_, roll_}});
+        say(protocol::PairNotice{++slot_, pair, Phase::kServing, {upper_boot, roll_, roll_}, 0, warrant_});
     }
   }
   void say(int server, const auto& entry) {
@@ -157,6 +158,7 @@ class PlayedPool : public testing::Test {
 
   Slot slot_ = 0;
   std::uint32_t roll_ = 0;
+  protocol::Warrant::Number warrant_ = 0;
   std::size_t answered_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "history/digest.h"
 #include "upper/endpoint.h"
+#include "upper/lines.h"
 
 namespace ranpool::rig::witness {
 namespace {
@@ -116,11 +117,13 @@ class Upper final : public node::Node, private upper::Application {
     in_order(block, true, entry, now);
   }
   void recovered(const Block& block, upper::Flags flags, const Entry& entry, Nanos now) override {
-    add(entry, now, [this, name = name_of(block), flags] {
+    add(entry, now, [this, name = name_of(block), origin = block.origin, flags] {
       record_.late.insert(name);
-      if (storage_.streams[{name.user, generation_of(name.seq)}].is_settled &&
+      // A ledger that was restored may give a generation to a second user.
+      const Storage::Stream& stream = storage_.streams[{name.user, generation_of(name.seq)}];
+      if (stream.settled && (stream.origin == 0 || stream.origin == origin) &&
           !storage_.blocks.contains(name))
-        record_.after_settled_end.insert(name);
+        record_.after_settled_end.emplace(name, *stream.settled);
       keep(name, flags);
     });
   }
@@ -132,9 +135,11 @@ class Upper final : public node::Node, private upper::Application {
     add(entry, now, [this, range] { advance({range.user, range.seq}, range.next); });
   }
   void end(const upper::User& user, bool is_settled, const Entry& entry, Nanos now) override {
-    add(entry, now, [this, user, is_settled] {
+    const RunId origin = std::get<upper::Span>(upper::line_of(static_cast<int>(entry.site), entry)).origin;
+    add(entry, now, [this, user, is_settled, origin, now] {
       Storage::Stream& stream = storage_.streams[{user.place, user.generation}];
-      stream.is_settled = is_settled;
+      if (is_settled) stream.settled = now;
+      stream.origin = origin;
       if (std::exchange(stream.has_ended, true))
         record_.breach("ended a user twice", {user.place, first_seq(user.generation)});
     });

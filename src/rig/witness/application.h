@@ -12,7 +12,8 @@ struct Storage {
   struct Stream {
     Seq count = 0;  ///< of the user's next block
     bool has_ended = false;
-    bool is_settled = false;
+    std::optional<Nanos> settled;
+    RunId origin = 0;  ///< of the user that ended, if the pool knew it
   };
 
   std::map<int, std::map<std::uint32_t, upper::Entry>> ledgers;  ///< by site and key

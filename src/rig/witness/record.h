@@ -55,7 +55,8 @@ struct Record {
   bool has_traffic = true;
 
   std::set<Name> late;
-  std::set<Name> after_settled_end;
+  std::map<Name, Nanos> after_settled_end;  ///< with the time of that end
+  std::set<Nanos> adopted;  ///< when the operator went on from a ledger that was not the latest
   std::set<Name> repeated;
   std::uint64_t in_doubt = 0;
   std::vector<Breach> breaches;

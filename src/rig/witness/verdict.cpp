@@ -144,8 +144,12 @@ class Judge {
   void judge_flags() {
     if (!record_.repeated.empty() && !goes_back(NodeKind::kSite))
       record_.breach("repeated a block though no site went back", *record_.repeated.begin());
-    for (const Name& block : record_.after_settled_end) {
-      if (record_.acked.contains(block)) record_.breach("handed over a block after a settled end", block);
+    for (const auto& [block, ended] : record_.after_settled_end) {
+      // An end goes with its ledger, and the one that is adopted in its place may serve that user again.
+      const auto adopted = record_.adopted.upper_bound(ended);
+      const auto ack = record_.acked.find(block);
+      if (ack != record_.acked.end() && (adopted == record_.adopted.end() || ack->second.at < *adopted))
+        record_.breach("handed over a block after a settled end", block);
     }
     Nanos cut = 0;
     for (const Event& event : scenario_.events)

@@ -1,0 +1,107 @@
+seed: 78013001
+time_scale: 1
+duration_s: 0.095017
+sites: 2
+carriers_per_site: 1
+cells: none
+carrier:
+  prbs: 24
+  users: 4
+  antennas: 1
+  scs_khz: 30
+  ul_layers: 1
+  dl_layers: 1
+  block_check: pool
+  tdd: none
+radio:
+  combining: pool
+  hands_over: slots
+  kept_mb: 1
+  samples: frequency
+harq:
+  deadline_us: 2000
+  plan_lead_slots: 2
+  soft_state_ms: 100
+  processes: 16
+  max_transmissions: unlimited
+downlink:
+  lead_slots: 3
+  advance_us: 50
+pool:
+  servers: 2
+  cores_per_server: 2
+  shards: auto
+  domains: hosts
+  uppers: 1
+  policy: pooled
+  port_gbps: 100
+  silence_us: 200
+  held_mb: 256
+  sharing: true
+  soft_state: samples
+  placement: load
+spool:
+  mb: 1024
+  after_ms: 5
+  bound_ms: 50
+history:
+  mb: auto
+decoder:
+  kind: ldpc
+  max_iterations: 8
+  us_per_block: 30
+  spread: 0.3
+fronthaul:
+  gbps: 100
+  site_gbps: 25
+  distance_km: 15
+  mtu: 9000
+  transport: udp
+  vlan: none
+  priority: 0
+  pacing: true
+  compression: adaptive
+  buffer_kb: 1024
+channel:
+  model: flat
+  doppler_hz: 0
+  offset_hz: 0
+  delay_ns: 0
+disk:
+  delay_ms: 0
+  errors: 0
+traffic:
+  uplink_load: 0.5
+  downlink_load: 0
+  site_skew: 0.6
+  user_skew: 1
+  small_share: 0.2
+  whole_pdsch_share: 0
+  burst_slots: 8
+  snr_db: [5, 28]
+  target_bler: 0.01
+  user_stay_s: 0.025568
+  file_user: 0
+  file_prbs: 16
+simulation:
+  phy: modelled
+  mac: rig
+  shared_storage: true
+  ends: witness
+  bundles: true
+  core_stalls: false
+  slowdown: 1
+  sized_for_cores: none
+  stalls_per_s: 0
+  stall_us: 3000
+planted_bug: none
+events:
+  - {at_s: 0.011075, do: partition, nodes: [site-1], from: [upper-0], one_way: false, for_s: 0.035365}
+  - {at_s: 0.019741, do: restore, node: server-0, age_s: 0.000684, for_s: 0.037419}
+  - {at_s: 0.019882, do: restore, node: upper-0, age_s: 0.000416, for_s: 0.001569}
+  - {at_s: 0.020976, do: restore, node: server-1, age_s: 0.006574, for_s: 0.024525}
+  - {at_s: 0.052628, do: replace, then: return, shares: false, reaches_map: true, node: site-1, state: old, age_s: 0.003358, for_s: 0.01948}
+  - {at_s: 0.074784, do: partition, nodes: [site-1], from: [upper-0], one_way: false, for_s: 0.020327}
+  - {at_s: 0.074784, do: impair, links: all, loss: 0.05, duplicate: 0, corrupt: 0, misroute: 0, jitter_us: 55, for_s: 0.023062}
+  - {at_s: 0.093568, do: reboot, node: site-1, state: empty, for_s: 0.007323}
+  - {at_s: 0.094017, do: kill, node: server-1, for_s: 0.153265}
