@@ -71,6 +71,8 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::rx_early, warn, "sample datagrams came early: compare the clocks"},
           {Counter::stalls, warn, "stalls of over 250 us: see `ranpool doctor`"},
           {Counter::refused_memory, warn, "blocks refused for held memory: are the upper layers confirming?"},
+          {Counter::refused_warrant, warn,
+           "blocks refused since their site was removed or replaced, or must first reach its upper node"},
           {Counter::refused_alone, warn, "blocks refused since no other server answers, to hold a copy"},
           {Counter::refused_link, info, "blocks refused for link bytes"},
           {Counter::refused_cores, info, "blocks refused for core time"},
