@@ -164,7 +164,9 @@ bool NodeProcess::run() {
   // The launcher judges its run by the history.
   const bool is_unsynced =
       !options_.supervised && options_.node.kind() == NodeKind::kUpper && leaves_blocks_unsynced(counters);
-  return counters.get(node::Counter::lost_blocks) == lost_before && !is_unsynced &&
+  // A site's pages go with its ledger, so nothing is known of one that is declined.
+  return counters.get(node::Counter::lost_blocks) == lost_before &&
+         counters.get(node::Counter::sites_declined) == 0 && !is_unsynced &&
          counters.get(node::Counter::missing_blocks) == 0 &&
          counters.get(node::Counter::runs_in_doubt) == 0 && counters.get(node::Counter::ledgers_behind) == 0;
 }

@@ -80,7 +80,7 @@ ClockCheck::ClockCheck(Context& context, bool may_serve_any)
   const std::size_t among = is_site_ ? std::min(peers_.size(), kLikelyServers) : peers_.size();
   const std::size_t count = std::min(kWitnesses, among);
   for (std::size_t index = 0; index < count; ++index) witnesses_.push_back({peers_[index * among / count]});
-  if (may_serve_any) add_other_sites();
+  if (may_serve_any || own_peers_ == 0) add_other_sites();
 }
 
 void ClockCheck::add_other_sites() {
@@ -98,7 +98,7 @@ void ClockCheck::grow(bool may_serve_any) {
     if (witnesses_.size() < kWitnesses && std::ranges::count(witnesses_, peer, &Witness::id) == 0)
       witnesses_.push_back({.id = peer, .rounds_silent = kRoundsUntilAbsent});
   }
-  if (may_serve_any) add_other_sites();
+  if (may_serve_any || own_peers_ == 0) add_other_sites();
 }
 
 bool ClockCheck::is_set() const { return AirClock::is_set(context_.now); }

@@ -298,12 +298,12 @@ class Endpoint final : public node::Node {
 
   bool from_site(const node::Datagram& datagram) {
     const NodeId from = datagram.envelope.from;
-    if (from.kind() != NodeKind::kSite) return false;
+    if (from.kind() != NodeKind::kSite || from.index() >= context_.settings.sites) return false;
     const auto seat = seats_.find(from.index());
     SiteLink* site = find(from.index());
-    if (site == nullptr && !may_have_had(from.index())) return false;
     const Subject subject = subject_of(datagram);
     if (subject == Subject::kClock) return clock_.on_datagram(datagram);
+    if (site == nullptr && !may_have_had(from.index())) return false;
     if (subject == Subject::kAired && seat != seats_.end())
       return seat->second.blanks().on_datagram(datagram);
     if (site != nullptr) return site->on_datagram(datagram);

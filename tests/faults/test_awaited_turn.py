@@ -1,6 +1,6 @@
 """An upper node needs its application and the map's store to start, and says so."""
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, growth, run
 
 
 class AwaitedTurn(FaultTest):
@@ -69,3 +69,9 @@ class AwaitedTurn(FaultTest):
         status, output = self.dry_run(pool)
         self.assertEqual(status, 2)
         self.assertRegex(output, "could not take its turn.*Read-only file system")
+
+    def test_upper_node_that_has_no_site_yet_gets_ready(self) -> None:
+        pool = self.serving(Pool(sites=2, etcd=True))
+        (upper,) = growth.grow(pool, "upper")
+        pool.expect("it is ready", lambda: upper.get("/readyz") == (200, "ok\n"))
+        self.assertEqual([node.metric("bad_messages_total") for node in (upper, *pool.sites)], [0, 0, 0])

@@ -63,6 +63,10 @@ class OneSitesStorage(FaultTest):
         since = now()
         pool.expect("it delivers", lambda: upper.count("number", since=since) > 100)
         self.assertEqual({record.place for record in upper.records("number", since=since)}, {1})
+        pool.stop(upper)
+        self.assertEqual(upper.count("loss"), 1)
+        pool.start(upper)
+        pool.expect("it starts with the other", lambda: upper.count("number", since=upper.started) > 100)
         pool.adopt(upper)
         pool.expect("it serves both", lambda: upper.metric("sites_serving") == 2)
 

@@ -44,7 +44,7 @@
   X(sites_serving, "upper: sites that it hears and that have not sealed their runs, now")              \
   X(sites_held, "upper: sites whose blocks it takes, now")                                             \
   X(sites_covered, "upper: of those, sites that the map gives to another node in service, now")        \
-  X(sites_declined, "upper: sites that it cannot take, as its storage lacks their ledgers, now")       \
+  X(sites_declined, "upper: sites that it cannot take, for a fault of its application, now")           \
   X(sites_taken_over, "upper: sites that it took from a silent node")                                  \
   X(sites_moved_in, "upper: sites that it took from a running node, as the map said")                  \
   X(users_disowned, "upper: users that were ended since another run had used their numbers")           \
