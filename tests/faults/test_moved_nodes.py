@@ -29,7 +29,8 @@ class MovedNodes(FaultTest):
         pool = self.named_pool()
         for index in 0, 1, 0:
             self.move(pool, pool.servers[index])
-        self.assertIn(f"has found server-0 at {pool.servers[0].address}", pool.site.log())
+        found = f"has found server-0 at {pool.servers[0].address}"
+        pool.expect("the site finds it too", lambda: found in pool.site.log())
         pool.judge()
 
     def test_upper_comes_back_at_another_address(self) -> None:

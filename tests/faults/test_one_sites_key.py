@@ -65,13 +65,19 @@ class OneSitesKey(FaultTest):
         site, upper = pool.sites[1], pool.upper
         faulty = FaultySite(pool, site)
         boot = tap(upper, lambda one: one.sender == id_of(upper) and one.fingerprint)[0].boot
+        # A start that gets no answer shows how long its messages are.
+        pool.kill(site)
+        pool.cut([upper], [site], one_way=True)
+        pool.start(site)
+        true = dict(tap(upper, lambda one: RUN_START in dict(one.messages))[0].messages)
         pool.kill(site)
         pool.command("remove", site, "--force")
         pool.until("its users end", lambda: upper.count("end") >= PLACES)
         size, writes, since = len(pool.etcd.text("")), self.store_writes(pool), now()
         for name in range(1000, 1400):
-            run, start = struct.pack(">Q", name), struct.pack(">QQI", boot, name, 0)
-            notice = struct.pack(">qHHBQIII", name, 0, 1, SERVING, 0, 0, 0, 0)
+            run = struct.pack(">Q", name)
+            start = struct.pack(">QQ", boot, name).ljust(len(true[RUN_START]), b"\0")
+            notice = struct.pack(">qHHB", name, 0, 1, SERVING).ljust(len(true[PAIR_NOTICE]), b"\0")
             faulty.send(upper, (RUN_CONTEXT, run), (RUN_START, start), (PAIR_NOTICE, notice))
             pool.allow(0.001)
         self.assertEqual(upper.metric("bad_messages_total"), 0)
