@@ -98,7 +98,8 @@ void NodeProcess::keep_folder_ids() {
 std::atomic<std::uint64_t>* NodeProcess::age_of(NodeId node) {
   if (options_.supervised || !state_.saved || node.kind() != NodeKind::kSite) return nullptr;
   try {
-    return &ages_.try_emplace(node, id_of(state_.file), node).first->second.word();
+    // Another pool's state may have had the same inode.
+    return &ages_.try_emplace(node, mix(id_of(state_.file), book_.epoch), node).first->second.word();
   } catch (const std::system_error& error) {
     news_.post({true, fmt::format("{} cannot tell whether an older state was put back: {}", node.name(),
                                   error.what())});

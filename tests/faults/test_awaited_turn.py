@@ -1,6 +1,6 @@
 """An upper node needs its application and the map's store to start, and says so."""
 
-from harness import FaultTest, Pool, growth, run
+from harness import FaultTest, Pool, growth, now, run
 
 
 class AwaitedTurn(FaultTest):
@@ -39,7 +39,12 @@ class AwaitedTurn(FaultTest):
         assert pool.etcd
         pool.etcd.stop()
         pool.power_off(pool.site)
+        since = now()
         pool.start(pool.site)
+        # A backup from before its run would pass for the latest.
+        pool.allow_service(0.3, 1)
+        self.assertEqual(pool.site.count("pass", since=since), 0)
+        pool.etcd.start()
         pool.expect_service()
         pool.judge()
 
