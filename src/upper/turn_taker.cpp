@@ -57,6 +57,14 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
     refuse(*stored);
     return {};
   }
+  // Only an `adopt` has come in between. To draw again would take another sync, and it may be repeated sooner.
+  node::Turn adopted = from_;
+  adopted.adoption = stored->adoption;
+  if (step_ != Step::kIdle && adopted == *stored) {
+    from_ = adopted;
+    step_ = Step::kSaving;
+    return {};
+  }
   const bool is_taken = drawn_ > 0 && stored->value == head.next_turn;
   has_turn_ |= is_taken;
   step_ = Step::kIdle;
