@@ -93,17 +93,19 @@ groups:
       # A node with an older map may still take a member for a spare.
       - record: ranpool:spare:latest
         expr: >-
-          group by (member) (label_replace(
-            ranpool_spare unless on (member, instance) ranpool_map_version < scalar(max(ranpool_map_version)),
+          group by (member, address) (label_replace(
+            (ranpool_spare or ranpool_spare_address > 0)
+            unless on (member, instance) ranpool_map_version < scalar(max(ranpool_map_version)),
             "member", "$1", "spare", "(.+)"))
-      # For a target without the label `member`, the nodes that answered there last.
+      # A target without the label `member` is known by its address, or by the nodes that answered there last.
       - record: ranpool:member:last
         expr: >-
           group by (instance, member) (label_replace(ranpool_build_info{member=""}, "member", "$1", "node", "(.+)"))
           or (ranpool:member:last and on (instance) up{job="ranpool"} == 0)
       - alert: RanpoolNodeDown
         expr: >-
-          up{job="ranpool"} == 0 unless on (member) ranpool:spare:latest
+          up{job="ranpool"} == 0 unless on (member) ranpool:spare:latest{member!=""}
+          unless on (instance) label_replace(ranpool:spare:latest{address!=""}, "instance", "$1", "address", "(.+)")
           unless on (instance) (ranpool:member:last and on (member) ranpool:spare:latest)
         for: 10s
         labels: {severity: page}

@@ -8,6 +8,6 @@
 
 **Cause.** The rule knew a target only by the label `member`, which the manual never named.
 
-**Fix.** A recording rule remembers which nodes answered last at a target without it. The manual names the label too, since that memory ends if Prometheus is down for five minutes.
+**Fix.** Nodes show the addresses of drained processes. For a target that is listed by name, a recording rule remembers which nodes answered there last. That rule alone was tried first, and missed a node that was stopped before the first evaluation. The manual names the label too, since that memory ends if Prometheus is down for five minutes.
 
 **Test.** A case in `tests/rig/operate/alerts_test.yml`.

@@ -11,3 +11,5 @@
 **Fix.** It writes `run.json` first and `network.yaml` last. `--force` then replaces a folder that no node has used, and keeps any keys that it finds without a `network.yaml`.
 
 **Test.** `faults.configure_that_was_cut_off_is_repeated`.
+
+**What failed.** The first try also noted the number of upper nodes before `network.yaml` was there. That note needs its epoch, as `operate.Guards.AnUpperNodeThatHasNoCursorsYetIsNotAddedToAPool` showed, so it comes after.

@@ -187,11 +187,8 @@ void Attendant::publish_spares(const membership::PoolMap& pool_map) const {
     NodeId& first = processes.try_emplace(address.text(), node).first->second;
     if (pool_map.state(node) < membership::State::kDrained) first = {};
   }
-  std::vector<NodeId> spares;
-  for (const auto& [address, first] : processes) {
-    if (first) spares.push_back(first);
-  }
-  monitor_.metrics()->set_spares(std::move(spares));
+  std::erase_if(processes, [](const auto& entry) { return !entry.second; });
+  monitor_.metrics()->set_spares(std::move(processes));
 }
 
 void Attendant::tell_of_start() {

@@ -129,7 +129,7 @@ class MetricsServer::Collector {
     configuration_ = version;
     with_carriers_ = std::move(nodes);
   }
-  void set_spares(std::vector<NodeId> spares) {
+  void set_spares(std::map<std::string, NodeId> spares) {
     const std::scoped_lock lock(mutex_);
     spares_ = std::move(spares);
   }
@@ -178,7 +178,9 @@ class MetricsServer::Collector {
                               {"version", std::string(version())}});
     }
     families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
-    for (const NodeId spare : spares_) raise(families.back(), {{"spare", spare.name()}});
+    for (const auto& [address, spare] : spares_) raise(families.back(), {{"spare", spare.name()}});
+    families.push_back(flags("ranpool_spare_address", "1 for the address of each such process"));
+    for (const auto& [address, spare] : spares_) raise(families.back(), {{"address", address}});
     families.push_back(
         flags("ranpool_configuration_version", "the version of the configuration that the node has taken"));
     for (const Watched& node : nodes_) {
@@ -195,7 +197,7 @@ class MetricsServer::Collector {
   mutable std::mutex mutex_;
   std::uint32_t configuration_ = 0;
   std::vector<Watched> with_carriers_ = nodes_;
-  std::vector<NodeId> spares_;
+  std::map<std::string, NodeId> spares_;
   std::vector<KeyReport> keys_;
   mutable std::atomic<std::uint64_t> scrapes_ = 0;
 };
@@ -226,7 +228,7 @@ void MetricsServer::listen() {
 
 MetricsServer::~MetricsServer() = default;
 
-void MetricsServer::set_spares(std::vector<NodeId> spares) const {
+void MetricsServer::set_spares(std::map<std::string, NodeId> spares) const {
   collector_->set_spares(std::move(spares));
 }
 

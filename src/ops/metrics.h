@@ -26,8 +26,9 @@ class MetricsServer {
   void listen();
   bool is_listening() const { return server_ != nullptr; }
   live::Address address() const { return address_; }
-  /// The first node of each process that the pool map does not expect to run. From any thread.
-  void set_spares(std::vector<NodeId> spares) const;
+  /// The first node of each process that the pool map does not expect to run, by its address. From any
+  /// thread.
+  void set_spares(std::map<std::string, NodeId> spares) const;
   /// With the same nodes, and their carriers in that version. From any thread.
   void set_configuration(std::uint32_t version, std::vector<Watched> nodes) const;
   /// From any thread.

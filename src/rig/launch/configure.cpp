@@ -149,8 +149,9 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
   ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
   write_scenario(folder, scenario);
   write_deployment(folder, scenario);
-  note_uppers(folder, scenario);
   live::write_address_book(folder / kAddressBookFile, book, host_of);
+  // It reads the book's epoch.
+  note_uppers(folder, scenario);
 }
 
 }  // namespace ranpool::rig

@@ -71,11 +71,13 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="RanpoolNodeDown", member="server-2"}', value: 1}
-  - name: targets without the label member, of which one has drained and one has died
+  - name: targets without the label member, of which two have drained and one has died
     interval: 5s
     input_series:
       - {series: 'up{job="ranpool", instance="a"}', values: 1+0x5 0+0x200}
       - {series: 'up{job="ranpool", instance="b"}', values: 1+0x5 0+0x200}
+      - {series: 'up{job="ranpool", instance="10.0.0.5:21000"}', values: 0+0x205}
+      - {series: 'ranpool_spare_address{member="server-0", address="10.0.0.5:21000"}', values: 1+0x205}
       - {series: 'ranpool_build_info{instance="a", node="server-3"}', values: 1+0x5 stale}
       - {series: 'ranpool_build_info{instance="b", node="server-4"}', values: 1+0x5 stale}
       - {series: 'ranpool_spare{member="server-0", spare="server-3"}', values: 1+0x205}

@@ -235,6 +235,7 @@ TEST_F(Guards, MetricsGiveTheVersionAndTheSparesWhileIdleClientsWait) {
   const std::string reply = scrape(kSite);
   EXPECT_THAT(reply, HasSubstr(R"(ranpool_build_info{node="site-0")"));
   EXPECT_THAT(reply, HasSubstr(R"(ranpool_spare{spare="server-2"} 1)"));
+  EXPECT_THAT(reply, HasSubstr(R"(ranpool_spare_address{address="127.0.0.1:)"));
   EXPECT_THAT(reply,
               HasSubstr(R"(ranpool_verdict_latency_seconds_bucket{kind="site",node="site-0",le="+Inf"} 0)"));
   EXPECT_THAT(text("pool/prometheus.yml"), HasSubstr("member: server-2"));

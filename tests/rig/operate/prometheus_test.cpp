@@ -86,6 +86,7 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
     names.insert(use->str(1));
   }
   names.erase("spare");  // a run has none; ByHandTest has
+  names.erase("spare_address");
   // Nor has it key files. tests/faults/test_key_changes.py reads these.
   names.erase("key_version");
   names.erase("key_file_refused");
