@@ -16,7 +16,8 @@ class Salvage(FaultTest):
         pool.add(heir, other)
         pool.stop(heir)
         salvage = PROGRAM, "salvage", heir.folder, heir.index, "--from", dead[0].spool / dead[0].name
-        for wrong in (), ("--spool", heir.host.disk):
+        mistakes: list[list[str]] = [[], [f"--spool={heir.host.disk}"]]
+        for wrong in mistakes:
             ran = heir.host.run(*salvage, *wrong, check=False)
             self.assertEqual(ran.status, REFUSED, ran.output)
             self.assertIn(f"give --spool {heir.options[1]}", ran.output)

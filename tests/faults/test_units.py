@@ -37,7 +37,7 @@ class Units(FaultTest):
         Path("state").mkdir()
 
     def test_units_wait_for_the_mounts_of_their_folders(self) -> None:
-        below = {"server": ["spool"], "site": [], "upper": ["spool", "shared-ledgers"]}
+        below: dict[str, list[str]] = {"server": ["spool"], "site": [], "upper": ["spool", "shared-ledgers"]}
         for kind, names in below.items():
             text = unit(f"ranpool-{kind}@.service")
             waited = " ".join(re.findall(r"^RequiresMountsFor=(.*)$", text, re.MULTILINE)).split()
