@@ -42,6 +42,13 @@ std::uint64_t name_of_missing(const Ledger& ledger) {
   return name;
 }
 
+std::string_view doubt_of_own_link(const Boots& boots) {
+  for (int server = 0; server < boots.servers(); ++server) {
+    if (boots.silence_of(server) < slot_at(millis(200))) return "";
+  }
+  return "This node hears no server and may only be cut off, so check its own link first. ";
+}
+
 }  // namespace
 
 Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
@@ -285,10 +292,10 @@ void Alarm::page(Slot silence) {
         pages,
         pages ? fmt::format(
                     "{}: a loss cannot be ruled out. It {} without a clean stop, and servers of two failure "
-                    "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. Start what is "
+                    "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. {}Start what is "
                     "awaited. If that does not clear this, run `ranpool pool accept`",
                     site, is_replaced ? "has restarted or been removed" : "has gone silent",
-                    names_of(servers->silent), names_of(servers->restarted))
+                    names_of(servers->silent), names_of(servers->restarted), doubt_of_own_link(boots_))
               : fmt::format("{}: a loss is no longer in question", site));
   }
   if (const std::vector<NodeId> silent = census_.silent(); !silent.empty()) {

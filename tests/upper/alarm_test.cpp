@@ -153,6 +153,13 @@ TEST_F(Alarm, ASilentSitePagesBesideTwoSilentDomainsUntilEitherAnswers) {
   }
 }
 
+TEST_F(Alarm, ANodeThatHearsNobodyPagesAndSaysThatItMayBeCutOff) {
+  reports = servers[0].is_up = servers[1].is_up = servers[2].is_up = false;
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+  EXPECT_THAT(stage.host(kUpper).logged, testing::Contains(testing::HasSubstr("may only be cut off")));
+}
+
 TEST_F(Alarm, AMarkedGapIsMissingWhileAServerIsSilentAndLostOnlyAfterwards) {
   mark(3);
   servers[2].is_up = false;
