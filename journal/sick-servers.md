@@ -84,7 +84,7 @@ It has a cost. With two of 14 servers cut off one way, refusals rose from 0.05% 
 
 ## The search
 
-Half of the search's `impair` events now name a node. Of 3,000 schedules from seed 26100000, two failed, and both fail in the same way without the examiner: 26100146 named a false gap, and 26101448 left a site without downlink.
+Half of the search's `impair` events now name a node. Of 3,000 schedules from seed 26100000, two failed, and both fail in the same way without the examiner: 26100146 named a false gap, and 26101448 left a site without downlink, which was [H300](bugs/H300-standby-without-the-time.md).
 Before the last step, three of 3,000 from seed 26000000 were late, and no other failed. Two are late without the examiner too. The third, a surge with a crash, is not, but on eight other seeds both builds were as late.
 
 ## The exact rules in 0.7.0

@@ -50,7 +50,7 @@ An earlier search found [U165](bugs/U165-marked-orphan-counted-as-lost.md), whic
 ## Left open
 
 - The search is weak on `has_lost`. With that check taken out, 1,500 `faults` schedules and two minutes of `ledger` ones all passed. The guess is that the servers' word stops the old node first, and that the site's third copy covers the rest. It should draw a fenced node that keeps the site and some servers to itself.
-- A node that is heard and cannot sync is not taken over.
+- A node that is heard and cannot sync was not taken over until 0.7.1. [That has its own entry](failing-with-a-site.md).
 - The nodes of `ranpool run` keep their ledgers in their own memory, and are not failed over. A lock on shared memory could be held by a paused process.
 - A node asks the time only of the sites that are dealt to it. If all of those are off, it no longer follows the pool's clock in small steps.
 - Servers and sites remember a site's term. To go back to an application that shares nothing, restart them all.

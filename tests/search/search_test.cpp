@@ -369,5 +369,16 @@ TEST(Search, SwampedServersServeEverySite) {
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
 
+TEST(Search, ServersAloneBearThreeCrashesInTurn) {
+  Coverage coverage;
+  Scenario scenario =
+      load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/three-crashes-without-the-third-copy.yaml",
+                    {"traffic.uplink_load=0.7"});
+  std::optional<Failure> failure;
+  for (int left = 48; left > 0 && !failure; --left, ++scenario.seed) failure = judge(scenario, coverage);
+  const test::OpenBug open_bug("V713");
+  EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
+}
+
 }  // namespace
 }  // namespace ranpool::rig::search
