@@ -30,7 +30,7 @@ State that is put back as files is [told apart](bugs/L406-old-state-serves-at-on
 
 ## An end whose ledger was given up
 
-The operator adopts an old or empty ledger. In history A the lost one had ended a user, and its site had not yet been told. In B it had not ended that user. The adopted ledger and the site are the same in both, and in B the user rightly goes on. So it does in A, and if the first ledger comes back, it gets blocks after its end. `RanpoolLedgerBehind` pages in both.
+The pool goes on from a backup, or from an empty ledger. In history A the ledger that was given up had ended a user, and its site had not yet been told. In B it had not ended that user. The new ledger and the site are the same in both, and in B the user rightly goes on. So it does in A. If the operator later adopts the first ledger again, that gets blocks after its end, and `RanpoolLedgerBehind` pages.
 
 ## Every disk and the store are lost
 

@@ -12,4 +12,4 @@
 
 **Test.** `tests/search/fixed/after-a-settled-end-*.yaml`.
 
-**The check.** It tells two users of one generation apart by their origins, as the interface does. It does not hold an end against a block that was acknowledged after the operator had adopted another ledger ([why](../what-no-pool-can-tell.md#an-end-whose-ledger-was-given-up)).
+**The check.** It tells two users of one generation apart by their origins, as the interface does. It does not hold an end against a block that was acknowledged later, if the operator has since had to adopt a ledger ([why](../what-no-pool-can-tell.md#an-end-whose-ledger-was-given-up)).

@@ -53,6 +53,10 @@ class Places {
   bool has_orphans() const;
   /// Whether the present run has lost a user against its will since the last call.
   bool take_news_of_disowning() { return std::exchange(has_disowned_, false); }
+  /// When it begins to serve. The ledger may have been read before the node knew the time.
+  void record_orphans() {
+    for (const auto& [name, doubt] : doubts_) find(name)->record_orphan();
+  }
   /// Before it is destroyed in a node that runs on.
   void leave_gauges();
 

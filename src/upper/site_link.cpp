@@ -35,6 +35,7 @@ void SiteLink::begin(const Tenure& tenure) {
   // Boots has no map before its first tick.
   if (context_.host.known_map().members().of(outbox_.to()).is_drained) ledger_.trust_imported();
   heard_ = began_ = boots_.now();
+  places_.record_orphans();
   if (tenure.term != 0 && !is_out()) greet(false);
 }
 

@@ -182,11 +182,16 @@ void Stream::on_gone(Seq next) {
 
 void Stream::orphan() {
   if (std::exchange(is_orphan_, true)) return;
-  protocol::Context& context = handing_.context();
-  context.count(Counter::orphaned_users);
-  context.host.history().record(
-      history::Ending{user_, cursor_, history::Ending::Step::kOrphaned, context.now});
+  handing_.context().count(Counter::orphaned_users);
+  record_orphan();
   advance();
+}
+
+void Stream::record_orphan() const {
+  protocol::Context& context = handing_.context();
+  if (is_orphan_)
+    context.host.history().record(
+        history::Ending{user_, cursor_, history::Ending::Step::kOrphaned, context.now});
 }
 
 void Stream::name_gap(Seq next, bool has_all_answers) {

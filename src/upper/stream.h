@@ -50,6 +50,8 @@ class Stream {
   void on_freed(Seq next) { mark_ = std::max(mark_, next); }
   /// Its site will say no more of it.
   void orphan();
+  /// Tells the history, if it is one.
+  void record_orphan() const;
   /// No server that has answered holds a block below `held`, which is none if they hold none of the user.
   void skip(std::optional<Seq> held, bool has_all_answers, bool is_settled);
 

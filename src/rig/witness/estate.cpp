@@ -185,7 +185,7 @@ void Estate::operate() {
 
 void Estate::adopt(NodeId upper) {
   ++adoptions_;
-  record_.adopted.insert(now());
+  record_.adopted = now();
   map_.edit_turns([&](membership::TurnBook& book) {
     for (auto& [site, turn] : book.turns) {
       if (book.concerns(site, upper.index(), scenario_.settings)) turn.adopt(upper.index(), adoptions_);

@@ -56,7 +56,7 @@ struct Record {
 
   std::set<Name> late;
   std::map<Name, Nanos> after_settled_end;  ///< with the time of that end
-  std::set<Nanos> adopted;  ///< when the operator went on from a ledger that was not the latest
+  Nanos adopted = kLongAgo;  ///< when the operator last went on from a ledger that was not the latest
   std::set<Name> repeated;
   std::uint64_t in_doubt = 0;
   std::vector<Breach> breaches;

@@ -145,11 +145,11 @@ class Judge {
     if (!record_.repeated.empty() && !goes_back(NodeKind::kSite))
       record_.breach("repeated a block though no site went back", *record_.repeated.begin());
     for (const auto& [block, ended] : record_.after_settled_end) {
-      // An end goes with its ledger, and the one that is adopted in its place may serve that user again.
-      const auto adopted = record_.adopted.upper_bound(ended);
       const auto ack = record_.acked.find(block);
-      if (ack != record_.acked.end() && (adopted == record_.adopted.end() || ack->second.at < *adopted))
-        record_.breach("handed over a block after a settled end", block);
+      if (ack == record_.acked.end()) continue;
+      // Another ledger, which lacks the end, has had the site meanwhile and may have served that user again.
+      const bool was_given_up = ack->second.at > ended && record_.adopted > ended;
+      if (!was_given_up) record_.breach("handed over a block after a settled end", block);
     }
     Nanos cut = 0;
     for (const Event& event : scenario_.events)
