@@ -39,5 +39,6 @@ No time was measured.
 The witness's five excuses are gone. It judges pages site by site, and fails an acknowledged block that comes after a settled end. A quarter of the `ledger` schedules begin with an operator's story: `accept`, a needless `adopt`, a forced removal of a site or a server that runs on, or a dead site that is added again.
 
 On 0ad7ff40, none of 20,000 `ledger` schedules from seed 79000000 failed (simulated). They delivered 5,018,074 blocks. They lost 129,431 with a page, by destroying copies and restoring applications on purpose, and none without.
+Of 18,922 more from 79100000, on a slightly later commit, none had a silent loss, and two failed as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md). Six with shared storage and a restore got stuck, and their cut-down schedules pass on 041640ec.
 
 Five old seeds of the other kinds still fail: 32006196, 32019396, 34021446, 71007995 and 85014387. The search plants a bug in each, which takes the third copy away, and two crashes then outrun repair. With `--set planted_bug=none` all five pass, so they show nothing of the product.

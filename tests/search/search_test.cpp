@@ -369,6 +369,15 @@ TEST(Search, SwampedServersServeEverySite) {
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
 
+TEST(Search, ASettledEndIsFinalThoughReplacedNodesServeEachOther) {
+  Coverage coverage;
+  Scenario scenario = load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/replaced-side-serves-on.yaml", {});
+  std::optional<Failure> failure;
+  for (int left = 200; left > 0 && !failure; --left, ++scenario.seed) failure = judge(scenario, coverage);
+  const test::OpenBug open_bug("W415");
+  EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
+}
+
 TEST(Search, ServersAloneBearThreeCrashesInTurn) {
   Coverage coverage;
   Scenario scenario =
