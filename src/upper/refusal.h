@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/time.h"
 #include "node/known_map.h"
 
 namespace ranpool::upper {

@@ -57,7 +57,8 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
     refuse(*stored);
     return {};
   }
-  // Only an `adopt` has come in between. To draw again would take another sync, and it may be repeated sooner.
+  // Only an `adopt` has come in between. To draw again would take another sync, and it may be repeated
+  // sooner.
   node::Turn adopted = from_;
   adopted.adoption = stored->adoption;
   if (step_ != Step::kIdle && adopted == *stored) {
