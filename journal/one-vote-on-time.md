@@ -14,7 +14,7 @@ One server or upper node is believed alone, by a site as before, and now by the 
 | --- | --- |
 | A majority of sites, and nothing else | rejected. In a pool of two sites with one dead, a rebooted server would never get the time after a leap second. Parts of a large pool that started apart would never join |
 | Any two sites | rejected, since two keys are not much harder to take than one |
-| Believe one site up to a few seconds | only for a node that has had no time for 1 s, and hears no other site and no set office node. Up to 5 s ahead of its host is then taken |
+| Believe one site up to a few seconds | built for a node that has had no time for 1 s and hears nobody else, and [undone](bugs/H570-one-live-site-is-not-followed.md). It now takes any time |
 | The vote, and the office's own word | chosen |
 
 3,000 simulated schedules of faults, disasters and stale maps passed, from seed 55000000.

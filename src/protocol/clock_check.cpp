@@ -34,8 +34,6 @@ constexpr std::size_t kCalledPerRound = 4;
 
 // After so many rounds, servers that are far behind a site will not come to it.
 constexpr int kRoundsUntilOutvoted = 10;
-// What leap seconds can have put between a pool and its hosts.
-constexpr Nanos kLeapSeconds = millis(5000);
 
 // A host whose clock says 1970 is further out than a pong can tell.
 constexpr Nanos kMostLead = kNever / 2 - kSitePeriod;
@@ -125,7 +123,8 @@ void ClockCheck::send(NodeId to, const Entry& entry) {
 }
 
 void ClockCheck::tick() {
-  context_.counters.set(Counter::clock_unset, is_set() ? 0 : 1);
+  // A site that stands still for the pool waits for its time too.
+  context_.counters.set(Counter::clock_unset, is_set() && rounds_far_ahead_ < kRoundsUntilOutvoted ? 0 : 1);
   if (maybe_paused_ > 0 && ticks_ + 1 >= wait_ticks_ && asked_ != kNever) rule_out_pause();
   const bool has_stepped = !is_asking_about_pause() && watch_host();
   ++ticks_;
@@ -159,6 +158,8 @@ void ClockCheck::ask() {
   for (const NodeId id : {std::exchange(stranger_, {}), std::exchange(strange_site_, {})}) {
     if (id && std::ranges::count(witnesses_, id, &Witness::id) == 0) send(id, Ping{context_.now});
   }
+  second_ = {next_second_ ? next_second_ : second_.id};
+  if (std::exchange(next_second_, {})) send(second_.id, Ping{context_.now});
   if (context_.self.kind() == NodeKind::kUpper) call_other_sites();
   asked_ = witnesses_.empty() ? kNever : context_.now;
   ticks_ = 0;
@@ -207,6 +208,8 @@ void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
     note(answer);
   } else if (!is_set() && answer.is_set) {
     office_lead_ = answer.lead();
+  } else if (answer.is_set && answer.id == second_.id) {
+    second_ = answer;
   }
   if (!is_set()) {
     if (std::ranges::all_of(witnesses_, &Witness::is_set)) take_the_time();
@@ -283,7 +286,7 @@ std::optional<Nanos> ClockCheck::median_of_set(Value value) const {
 bool ClockCheck::take_the_time() {
   std::optional<Nanos> lead = median_of_set(&Witness::lead);
   if (!is_site_ && !(lead && is_upheld(*lead))) {
-    if (office_lead_ || !(lead && has_waited_for_others(*lead))) lead = office_lead_;
+    if (office_lead_ || !(lead && has_waited_for_others())) lead = office_lead_;
     // Of two sites that differ, the later may be the right one.
     for (const Witness& one : witnesses_) {
       if (!lead && one.is_set && is_upheld(one.lead())) lead = one.lead();
@@ -349,10 +352,17 @@ bool ClockCheck::is_only_site(NodeId site) const {
   return true;
 }
 
-// The last site that runs may be all that knows of a leap second.
-bool ClockCheck::has_waited_for_others(Nanos lead) const {
-  return has_long_been_unset() && std::ranges::count_if(witnesses_, &Witness::has_answered) == 1 &&
-         lead - host_lead_ <= kLeapSeconds;
+// The last site that runs may be all that knows the pool's time.
+bool ClockCheck::has_waited_for_others() const {
+  return has_long_been_unset() && std::ranges::count_if(witnesses_, &Witness::has_answered) == 1;
+}
+
+// Those that are heard take turns, since some may be as wrong as this node.
+void ClockCheck::consider_as_second(NodeId node) {
+  const auto turn_of = [&](NodeId one) {
+    return static_cast<std::uint16_t>(one.raw() - second_.id.raw() - 1);
+  };
+  if (!next_second_ || turn_of(node) < turn_of(next_second_)) next_second_ = node;
 }
 
 bool ClockCheck::return_to_host() {
@@ -386,12 +396,17 @@ bool ClockCheck::follow_majority() {
   const Nanos most = most_of(witnesses_.at(majority));
   if (least > most || most - least > 2 * context_.settings.fibre_delay + kMostQueueing) return false;
 
-  const Nanos lead = least + (most - least) / 2;
+  Nanos lead = least + (most - least) / 2;
   context_.counters.set(Counter::clock_offset_ns, host_lead_ - lead - lead_of_all_hosts());
   const Nanos before = std::exchange(last_lead_, lead);
   rounds_far_ahead_ = is_site_ && lead < -kFar ? std::min(rounds_far_ahead_, kRoundsUntilOutvoted) + 1 : 0;
+  wants_second_ = false;
   if (least <= 0 && most >= 0) return false;
-  if (context_.planted(PlantedBug::kIgnoreSiteBoot) || !is_upheld(lead)) return false;
+  if (context_.planted(PlantedBug::kIgnoreSiteBoot)) return false;
+  wants_second_ = !is_upheld(lead);
+  // Only as far as the other is proved to be, so that no site can walk the two away by turns.
+  if (wants_second_)
+    lead = std::clamp(lead, std::min<Nanos>(second_.most, 0), std::max<Nanos>(second_.least, 0));
   if (rounds_far_ahead_ == kRoundsUntilOutvoted) {
     context_.host.log(
         true,

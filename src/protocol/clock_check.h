@@ -46,6 +46,8 @@ class ClockCheck {
   /// For any datagram from a node that is seldom asked, or never. It may be a replay, so its sender is only
   /// asked.
   void overhear(const node::Datagram& datagram) {
+    if (wants_second_ && datagram.envelope.from.kind() != NodeKind::kSite) [[unlikely]]
+      consider_as_second(datagram.envelope.from);
     const Nanos sent = datagram.envelope.sent;
     if (std::abs(sent - datagram.arrived) > kNear && node::AirClock::is_set(sent)) [[unlikely]]
       (datagram.envelope.from.kind() == NodeKind::kSite ? strange_site_ : stranger_) = datagram.envelope.from;
@@ -104,7 +106,8 @@ class ClockCheck {
   /// Whether this node may move that far on what its witnesses have said in this round.
   bool is_upheld(Nanos lead) const;
   bool is_only_site(NodeId site) const;
-  bool has_waited_for_others(Nanos lead) const;
+  bool has_waited_for_others() const;
+  void consider_as_second(NodeId node);
 
   Context& context_;
   bool is_site_;
@@ -115,6 +118,10 @@ class ClockCheck {
   NodeId stranger_;
   NodeId strange_site_;
   std::optional<Nanos> office_lead_;  ///< what another server or upper node has told this one, while unset
+  /// Another server or upper node, which is asked while the sites' word does not pass the vote.
+  Witness second_;
+  NodeId next_second_;
+  bool wants_second_ = false;
   std::size_t next_peer_ = 0;
   std::size_t next_called_ = 0;
   Outbox outbox_;

@@ -307,6 +307,7 @@ TEST(Clocks, OneSiteThatIsFarAheadOfAllHostsMovesAndStopsNoOther) {
     const auto usual = work_between(quiet, from - millis(1000), from - millis(1000) + kMeasured);
     for (int index = 3; index <= 2 * sites; ++index) EXPECT_GE(work[index], usual[index] * 9 / 10) << index;
     expect_to_be_at_true_time(simulator, {pool.all.begin() + 1, pool.all.end()});
+    EXPECT_EQ(simulator.counter(kSite, Counter::clock_unset), 1) << "so it is not ready";
   }
 }
 
@@ -319,6 +320,28 @@ TEST(Clocks, AServerThatRebootsBesideOneSiteOfTwoGetsThePoolsTimeFromTheOffice) 
   simulator.run_until(millis(70));
   EXPECT_EQ(simulator.counter(kOwner, Counter::clock_unset), 0);
   EXPECT_NEAR(simulator.counter(kOwner, Counter::clock_correction_ns), millis(1000), micros(100));
+}
+
+TEST(Clocks, AnOfficeThatRebootsTakesTheTimeOfTheLastSiteThatRuns) {
+  Pool pool(2);
+  pool.clock(pool.all, 0.02, -37 * kSecondUs);
+  pool.stop("kill", {"site-1"}, 0.03, 0);
+  pool.stop("reboot", pool.office, 0.05, 0.01);
+  Simulator simulator(pool.scenario(millis(1500)));
+  EXPECT_GT(work_between(simulator, millis(1300), millis(1400))[0], 0);
+}
+
+TEST(Clocks, ANodeWhoseHostDriftsAwayStaysWithTheOneSiteThatItHears) {
+  for (const char* node : {"upper-0", "server-0"}) {
+    Pool pool(2);
+    pool.stop("kill", {"site-1"}, 0.01, 0);
+    for (int step = 0; step < 15; ++step) pool.clock({node}, 0.15 + 0.04 * step, -2000);
+    Simulator simulator(pool.scenario(millis(1000)));
+    simulator.run_until(millis(900));
+    EXPECT_NEAR(simulator.counter(NodeId::parse(node).value(), Counter::clock_correction_ns), millis(30),
+                micros(100))
+        << node;
+  }
 }
 
 TEST(Clocks, ANodeThatTrustsItsHostAirsReplayedSlotsAgain) {
