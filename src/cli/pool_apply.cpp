@@ -28,6 +28,9 @@ constexpr std::chrono::milliseconds kForNodesToAnswer(2000);
 /// What each node checks at its start, as far as that is the same on every host.
 void require_start(config::Deployment& applied, live::AddressBook book, const fs::path& folder) {
   daemon::add_spares(book, applied.settings);
+  if (!book.spares.empty() && !book.switch_uplink.empty())
+    throw InputError(fmt::format("{} cannot join through the switch emulator: give it an address in every {}",
+                                 book.spares.front().name(), daemon::kAddressBookFile));
   if (applied.transport == config::Transport::kUdp) {
     live::check_multicast(book, daemon::queues_of(applied.settings, NodeId::server(0)));
   } else if (!book.switch_uplink.empty()) {
@@ -45,6 +48,31 @@ void require_network_to_follow(const Shape& last, const Shape& next, const confi
   }
   if (!book.switch_uplink.empty() && (next.servers > last.servers || !have_same_ends(last, next)))
     throw InputError("the switch emulator follows no change: configure the pool with --no-switch");
+}
+
+// Unless storage is shared, a site never leaves the upper node that it is dealt to.
+void deal_past_removed_uppers(const Shape& last, Shape& next, const membership::PoolMap& nodes) {
+  std::vector<int> uppers;
+  for (int upper = 0; upper < next.uppers; ++upper) {
+    if (nodes.state(NodeId::upper(upper)) != membership::State::kOut) uppers.push_back(upper);
+  }
+  for (std::size_t site = last.sites.size(); site < next.sites.size(); ++site) {
+    if (!uppers.empty() && std::ranges::count(uppers, next.sites[site].upper) == 0)
+      next.sites[site].upper = uppers[site % uppers.size()];
+  }
+}
+
+// A sheet that has lost its last site and gained another looks the same as one with a new name.
+void require_same_sites(const Shape& last, const Shape& next, const membership::PoolMap& nodes) {
+  for (int site = 0; site < std::ssize(last.sites); ++site) {
+    if (!config::are_other_names(last.sites[site].name, next.sites[site].name) ||
+        nodes.state(NodeId::site(site)) != membership::State::kIn)
+      continue;
+    throw InputError(fmt::format(
+        "site-{} is in service as {}, and would become {}. Keep its rows, and put new sites last. To give it "
+        "another name, drain it first",
+        site, config::text::quote(last.sites[site].name), config::text::quote(next.sites[site].name)));
+  }
 }
 
 void require_stopped(const membership::PoolMap& pool_map, const live::AddressBook& book) {
@@ -90,11 +118,11 @@ class Change {
         book_(live::read_address_book(folder / daemon::kAddressBookFile)) {
     if (book_.epoch == 0)
       throw InputError("a `ranpool run` keeps its configuration: use `ranpool configure`");
-    // The running nodes have the file as it was, and nothing else says how that was.
+    // Running nodes restart from the file as it was.
     if (fs::equivalent(options.file, folder / config::kDeploymentFile) != options.is_stopped) {
       throw InputError(options.is_stopped ? "with --stopped, FILE is the folder's own pool.yaml"
                                           : "the folder's pool.yaml must stay as the nodes started with it: "
-                                            "change a copy, and apply that");
+                                            "undo any edit of it, change a copy, and apply that");
     }
     founding_.settings.epoch = book_.epoch;
   }
@@ -108,12 +136,21 @@ class Change {
     const std::optional<Configuration> in_store = of_this_pool(configuration_of(*store, stored, 0));
     const Configuration newest = newest_of(in_store, *store, configuration_named(pool_map, book_.epoch));
     const Shape last = shape_to_follow(newest);
-    const Configuration next = following(newest, last, in_store);
+    const protocol::Settings counts{
+        .epoch = book_.epoch,
+        .sites = std::max(static_cast<int>(last.sites.size()), wanted_.settings.sites),
+        .servers = std::max(last.servers, wanted_.settings.servers),
+        .uppers = std::max(last.uppers, wanted_.settings.uppers)};
+    const membership::PoolMap nodes = pool_map_of(*map, pool_map, counts);
+    const Configuration next = following(newest, last, in_store, nodes);
     const std::string text = next.json();
     config::Deployment applied = founding_;
     next.lay_over(applied);
     require_start(applied, book_, folder_);
-    const membership::PoolMap nodes = pool_map_of(*map, pool_map, applied.settings);
+    if (next.stops != newest.stops &&
+        pool_map_of(*map, pool_map, applied.settings).domains_in_service().value_or(2) < 2)
+      throw InputError(
+          "the servers in service would all be in one failure domain, and could acknowledge nothing");
     if (!options_.dry_run) {
       if (next.stops != newest.stops) require_stopped(nodes, book_);
       // Nodes take it once the map names it. A command that is cut short between the two is given again.
@@ -177,9 +214,9 @@ class Change {
     if (!options_.is_stopped) {
       config::Deployment running = founding_;
       newest.lay_over(running);
-      if (newest.stops > 0 && fingerprint_of(before) != fingerprint_of(present))
+      if (fingerprint_of(before) != fingerprint_of(present))
         throw InputError(
-            fmt::format("this folder's pool.yaml is not that of the last `apply --stopped`, of which {}",
+            fmt::format("this folder's pool.yaml is not the pool's: {}. Put that file back, or use --stopped",
                         explain_values(present, values_to_compare(before))));
     }
     Shape last = newest.shape;
@@ -198,12 +235,15 @@ class Change {
   }
 
   Configuration following(const Configuration& newest, const Shape& last,
-                          const std::optional<Configuration>& in_store) const {
+                          const std::optional<Configuration>& in_store,
+                          const membership::PoolMap& nodes) const {
     Configuration next = founded();
     // Nodes that find their pool.yaml as it was start without asking, and take the change as they run.
     const bool takes_stop = options_.is_stopped && (next.pool_yaml != newest.pool_yaml ||
                                                     (options_.may_renumber && last != newest.shape));
     next.shape = takes_stop ? refounded_shape(last, founding_) : next_shape(last, founding_, wanted_);
+    require_same_sites(last, next.shape, nodes);
+    deal_past_removed_uppers(last, next.shape, nodes);
     if (!takes_stop) require_network_to_follow(last, next.shape, founding_, book_);
     require_rig_to_play(next);
     next.version = newest.version;

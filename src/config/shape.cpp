@@ -34,11 +34,6 @@ bool is_same_kind(Carrier one, Carrier other) {
   return one == other;
 }
 
-/// A sheet does not tell names apart by their case, and need not have any.
-bool are_other_names(const std::string& one, const std::string& other) {
-  return !one.empty() && !other.empty() && text::lower(one) != text::lower(other);
-}
-
 bool is_same_name(const std::string& one, const std::string& other) {
   return !one.empty() && !other.empty() && !are_other_names(one, other);
 }
@@ -252,6 +247,10 @@ void lay_over_sites(Deployment& deployment, const Shape& shape) {
 }
 
 }  // namespace
+
+bool are_other_names(const std::string& one, const std::string& other) {
+  return !one.empty() && !other.empty() && text::lower(one) != text::lower(other);
+}
 
 Shape shape_of(const Deployment& deployment) {
   const Settings& settings = deployment.settings;

@@ -35,6 +35,9 @@ struct Shape {
   bool operator==(const Shape&) const = default;
 };
 
+/// A sheet does not tell names apart by their case, and need not have any.
+bool are_other_names(const std::string& one, const std::string& other);
+
 Shape shape_of(const Deployment& deployment);
 /// Whether they differ in no more than the servers and the placement.
 bool have_same_ends(const Shape& one, const Shape& other);

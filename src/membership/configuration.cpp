@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "config/text.h"
 #include "membership/document.h"
 
 namespace ranpool::membership {
@@ -127,10 +128,10 @@ void Configuration::require_descent_from(const Configuration& earlier) const try
       version, earlier.version, error.what()));
 }
 
-Configuration Configuration::founded_as(const config::Deployment& founding, std::string network_yaml) {
+Configuration Configuration::founded_as(const config::Deployment& founding, const std::string& network_yaml) {
   return {founding.settings.epoch,    0,
           base_of(founding.settings), shape_of(founding),
-          deployment_yaml(founding),  std::move(network_yaml)};
+          deployment_yaml(founding),  config::text::as_utf8(network_yaml)};
 }
 
 config::Deployment Configuration::founding() const {

@@ -10,7 +10,7 @@ namespace ranpool::membership {
 struct Configuration {
   /// Version 0, which changes nothing. Nodes keep it, since nothing else tells how the pool ran once its
   /// pool.yaml has been replaced.
-  static Configuration founded_as(const config::Deployment& founding, std::string network_yaml);
+  static Configuration founded_as(const config::Deployment& founding, const std::string& network_yaml);
   /// Throws InputError, also for that of another pool.
   static Configuration parse(const std::string& json, std::int64_t epoch);
   /// Throws InputError if it is too large to store.

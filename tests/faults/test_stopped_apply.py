@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from harness import FaultTest, Pool, edit
-from harness.growth import apply, apply_stopped, expect_all_follow, expect_carrier, install, stop_all, wanted
+from harness.growth import apply, apply_stopped, expect_all_follow, expect_carrier, grow, install, stop_all, wanted
 from harness.system import ROOT, Ran
 from harness.tools import REFUSED
 
@@ -152,6 +152,36 @@ class StoppedApply(FaultTest):
         pool.expect("the site takes it", lambda: cells_of_first_site(pool) == ["north", "-"])
         expect_all_follow(pool)
         pool.judge()
+
+    def test_apply_from_a_folder_that_was_edited_is_refused(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        file = pool.folder / "pool.yaml"
+        for pattern, text in ("servers: 3$", "servers: 4"), ("silence_us: 200$", "silence_us: 250"):
+            before = edit(file, pattern, text)
+            self.assert_refused(pool.command("apply", shutil.copy(file, "new.yaml"), check=False), "Put that file back")
+            file.write_text(before)
+
+    def test_site_in_service_does_not_become_another(self) -> None:
+        pool = self.use(Pool(sites=2, one_host=True))
+        apply(pool, "mill,a,51 dock,a,51")
+        self.assert_refused(apply(pool, "mill,a,51 arena,a,51", check=False), "drain it first")
+        pool.command("drain", pool.sites[1])
+        self.assertIn("Carrier 0 of site-1: from 0 to 51", apply(pool, "mill,a,51 arena,a,51").output)
+
+    def test_new_site_is_dealt_past_a_removed_upper_node(self) -> None:
+        pool = self.serving(Pool(servers=2, sites=2, uppers=2, etcd=True))
+        gone = pool.sites[1], pool.uppers[1]
+        pool.drain(gone[0])
+        pool.command("remove", *gone, "--force")
+        pool.stop(*gone)
+        pool.expect_service(50, *grow(pool, "site", "site"))
+
+    def test_new_host_gets_an_address_book_that_is_in_utf16(self) -> None:
+        pool = Pool(servers=2, etcd=True)
+        for book in (folder / "network.yaml" for folder in pool.folders()):
+            book.write_text(book.read_text(), encoding="utf-16")
+        grow(self.serving(pool), "server")
+        expect_all_follow(pool)
 
     def test_apply_from_an_older_copy_undoes_nothing(self) -> None:
         pool = self.use(Pool(one_host=True))

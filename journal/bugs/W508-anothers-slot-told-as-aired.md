@@ -1,0 +1,15 @@
+# W508: after a takeover, slots that did not air are never told
+
+**Status:** mended
+
+**Found by** a model that unplugged one of two upper nodes that share storage.
+
+**How it showed.** Half of the first node's slots that did not air got no `downlink_blank`.
+
+**Cause.** The site's answer did not say whose slot had aired.
+
+**Fix.** The site remembers each slot's submitter, and tells any other that nothing of its own aired.
+
+**Test.** `ru.Gate.AnUpperNodeIsNotToldThatAnothersSlotWasItsOwn`.
+
+**Cost.** None.
