@@ -79,7 +79,7 @@ class Changes:
             stop_all(pool)
             file = wanted(pool, self.rows())
             edit(file, r"soft_state_ms: \d+$", f"soft_state_ms: {101 + step}")
-            apply_stopped(pool, file)
+            apply_stopped(pool, file, "--undo")
             pool.start()
             pool.until("they answer", lambda: all(one.metrics() for one in pool.running()))
         else:
@@ -89,7 +89,7 @@ class Changes:
                 self.cuts[node] = pool.cut_from_etcd(node)
             elif fault == "pause":
                 pool.pause(node)
-            apply(pool, self.rows())
+            apply(pool, self.rows(), "--undo")
         pool.allow(self.dice.uniform(0, LONGEST_WAIT_S))
         pool.resume(node)
         if fault == "kill":
