@@ -37,4 +37,4 @@ A former cell's last blocks may still come after `on_network`. They are of users
 
 ## Random changes
 
-RESULT
+`FAULTS_SEED=N FAULTS_CHANGES=20 tests/faults/play.py random_changes_of_seed_1` made 200 changes, with N from 101 to 110, on real processes in time stretched 10 times. Nine runs passed. They aired no wrong slot, had no user in two cells, and lost no block. Seed 101 lost no block either, but raised [a false alarm](bugs/W510-pool-stopped-twice.md), and so ended before its cells were judged.

@@ -76,6 +76,8 @@ struct AttachOptions {
   /// For a program that takes the sites and carriers of `ranpool pool apply` while it runs. It is called like
   /// the site or the application, and before any call that rests on the new network. Without it, the program
   /// keeps its `Pool::network`, and the node logs when it should be restarted.
+  /// A carrier with another `cell_id` is another cell. The last one's users end, and their blocks may still
+  /// come until then.
   std::function<void(const Network&)> on_network = {};
   /// Called just before `run_upper` returns, if acknowledged blocks are or may be lost. The program should
   /// then exit with 1, as `ranpool upper` does.

@@ -46,12 +46,16 @@ class Changes:
     def rows(self) -> str:
         for site in self.sites:
             self.dice.shuffle(site)
-        return " ".join(f"s{index},c{cell_of(prbs)},{prbs}" for index, site in enumerate(self.sites) for prbs in site)
+        return " ".join(
+            f"s{index},c{cell_of(prbs)},{prbs}" for index, site in enumerate(self.sites) for prbs in site
+        )
 
     def draw(self, pool: Pool) -> list[Node]:
         """Returns the new sites."""
         site = self.dice.choice(self.sites)
-        kinds = ["swap", "swap", "resize"] + ["remove"] * (len(site) > 1) + ["add"] * 2 * (len(site) < CARRIERS)
+        kinds = (
+            ["swap", "swap", "resize"] + ["remove"] * (len(site) > 1) + ["add"] * 2 * (len(site) < CARRIERS)
+        )
         kind = self.dice.choice(kinds + ["site"] * (len(self.sites) < MOST_SITES))
         print(kind, end=" ")
         if kind in ("swap", "remove"):
@@ -106,7 +110,10 @@ class RandomChanges(FaultTest):
             print("site,cell,prbs", *changes.rows().split(), sep="\n", file=sheet)
         # The harness sets carrier.prbs, which must stand in for some row's.
         edit(Path("first.csv"), f",{2 * FIRST_CELL}$", ",")
-        pool = Pool(etcd=True, settings={"cells": "first.csv", "carriers_per_site": CARRIERS, "carrier.prbs": 2 * FIRST_CELL})
+        pool = Pool(
+            etcd=True,
+            settings={"cells": "first.csv", "carriers_per_site": CARRIERS, "carrier.prbs": 2 * FIRST_CELL},
+        )
         pool.site.turn(load=0.1, fades=0.3, leave=0.001)
         self.serving(pool)
         for step in range(int(os.environ.get("FAULTS_CHANGES", 6))):
@@ -127,7 +134,9 @@ class RandomChanges(FaultTest):
         )
 
     def judge_cells(self, pool: Pool) -> None:
-        meant_for = {(one.place, one.slot): cell for one, cell in with_cells(pool.upper) if one.kind == "submit"}
+        meant_for = {
+            (one.place, one.slot): cell for one, cell in with_cells(pool.upper) if one.kind == "submit"
+        }
         users: dict[tuple[int, int], int] = {}
         for one, cell in itertools.chain(*map(with_cells, pool.sites)):
             if one.kind == "air":

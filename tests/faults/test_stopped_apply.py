@@ -5,7 +5,16 @@ import shutil
 from pathlib import Path
 
 from harness import FaultTest, Pool, edit
-from harness.growth import apply, apply_stopped, expect_all_follow, expect_carrier, grow, install, stop_all, wanted
+from harness.growth import (
+    apply,
+    apply_stopped,
+    expect_all_follow,
+    expect_carrier,
+    grow,
+    install,
+    stop_all,
+    wanted,
+)
 from harness.system import ROOT, Ran
 from harness.tools import REFUSED
 
@@ -119,22 +128,25 @@ class StoppedApply(FaultTest):
         self.assertEqual(cells_of_first_site(pool), ["north", "south"])
         pool.judge()
 
-    def restored_with_a_colleague(self) -> tuple[Pool, Path]:
+    def changed_from_another_folder(self) -> Pool:
         pool = self.serving(Pool(etcd=True, settings={"carriers_per_site": 2}))
         colleague = Path(shutil.copytree(pool.folder, ROOT / "colleague"))
         for cells in "roof,north,51 roof,south,51", "roof,south,38 roof,north,51":
             apply(pool, cells)
         pool.until_map_is_read(*pool.nodes)
-        return pool, colleague
+        pool.folder = colleague
+        return pool
 
     def test_apply_from_another_folder_follows_what_a_restored_store_has_lost(self) -> None:
-        pool, pool.folder = self.restored_with_a_colleague()
+        pool = self.changed_from_another_folder()
         assert (etcd := pool.etcd)
         etcd.restore(None)
         pool.until("etcd answers", etcd.answers)
         pool.expect(
             "the store has the pool's configuration again",
-            lambda: "version 2." in apply(pool, "roof,south,38 roof,north,51", "--dry-run", check=False).output,
+            lambda: (
+                "version 2." in apply(pool, "roof,south,38 roof,north,51", "--dry-run", check=False).output
+            ),
         )
         self.assertIn("Carrier 1 of site-0: from 38 to 24", apply(pool, "roof,south,24 roof,north,51").output)
         pool.command("advance", 10)
@@ -142,7 +154,7 @@ class StoppedApply(FaultTest):
         pool.judge()
 
     def test_version_that_a_restored_store_gives_again_reaches_every_node(self) -> None:
-        pool, pool.folder = self.restored_with_a_colleague()
+        pool = self.changed_from_another_folder()
         assert (etcd := pool.etcd)
         stop_all(pool)
         etcd.restore(None)
@@ -158,7 +170,9 @@ class StoppedApply(FaultTest):
         file = pool.folder / "pool.yaml"
         for pattern, text in ("servers: 3$", "servers: 4"), ("silence_us: 200$", "silence_us: 250"):
             before = edit(file, pattern, text)
-            self.assert_refused(pool.command("apply", shutil.copy(file, "new.yaml"), check=False), "Put that file back")
+            self.assert_refused(
+                pool.command("apply", shutil.copy(file, "new.yaml"), check=False), "Put that file back"
+            )
             file.write_text(before)
 
     def test_site_in_service_does_not_become_another(self) -> None:

@@ -49,7 +49,9 @@ class WrittenByRoot(FaultTest):
         pool.power_off(pool.site, *dead)
         pool.add(heir, other)
         pool.stop(heir)
-        heir.host.run(PROGRAM, "salvage", heir.folder, heir.index, "--from", dead[0].spool / dead[0].name, umask=UMASK)
+        heir.host.run(
+            PROGRAM, "salvage", heir.folder, heir.index, "--from", dead[0].spool / dead[0].name, umask=UMASK
+        )
         pool.start(heir)
         pool.until("it answers", heir.metrics)
         pool.command("remove", *dead, "--force")
