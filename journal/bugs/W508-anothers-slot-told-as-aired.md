@@ -10,6 +10,8 @@
 
 **Fix.** The site remembers each slot's submitter, and tells any other that nothing of its own aired.
 
-**Test.** `ru.Gate.AnUpperNodeIsNotToldThatAnothersSlotWasItsOwn`.
+The first fix told slot 0 as blank, since an unused entry has that number.
+
+**Test.** `ru.PoolsFirstSlot.IsToldAsAired` and `ru.Gate.AnUpperNodeIsNotToldThatAnothersSlotWasItsOwn`.
 
 **Cost.** None.

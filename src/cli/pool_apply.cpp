@@ -277,6 +277,7 @@ class Change {
     const std::uint64_t file = digest_of_name(options_.file);
     const auto earlier = next.changed;
     for (const config::CellChange& change : cell_changes(last, next.shape)) {
+      if (change.from == change.to) continue;
       const auto undone =
           std::ranges::find(earlier, change.to, [](const auto& entry) { return entry.first; });
       if (undone != earlier.end() && undone->second != file && !options_.may_undo) {

@@ -26,6 +26,12 @@ std::vector<CellChange> cell_changes(const Shape& last, const Shape& next) {
         if (before.prbs != after.prbs) add(after, before.prbs, after.prbs);
         continue;
       }
+      if (before.prbs > 0 && after.prbs > 0 && !are_other_names(before.name, after.name) &&
+          !are_other_names(last.sites[site].name, next.sites[site].name)) {
+        add(after, before.prbs, after.prbs);
+        changes.back().words += ", of another kind";
+        continue;
+      }
       if (before.prbs > 0) add(before, before.prbs, 0);
       if (after.prbs > 0) add(after, 0, after.prbs);
     }

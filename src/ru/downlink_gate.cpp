@@ -149,7 +149,8 @@ void DownlinkGate::air(const protocol::SlotContext& of, int eaxc, Bytes encoded)
   RANPOOL_INVARIANT(context_, "no slot airs before its gate", context_.now >= gate_.time_of(slot));
   radio_.transmit(carrier_of(eaxc), slot, sections_);
   if (is_over()) doubted_[slot] = slot;
-  if (aired_[slot].slot != slot) aired_[slot] = {{slot}, of.submitter};
+  if (aired_[slot].slot != slot) aired_[slot] = {{slot}};
+  aired_[slot].submitter = of.submitter;
   aired_[slot].carriers |= 1 << eaxc;
   context_.count(Counter::slots_aired);
 }

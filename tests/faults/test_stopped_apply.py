@@ -203,3 +203,11 @@ class StoppedApply(FaultTest):
         apply(pool, "roof,north,24")
         self.assert_refused(pool.command("apply", older, check=False), "would undo a change")
         self.assertIn("from 24 to 51 PRBs", pool.command("apply", older, "--undo").output)
+
+    def test_another_kind_for_an_added_cell_undoes_nothing(self) -> None:
+        pool = self.use(Pool(one_host=True))
+        for cells in "roof,a,51", "roof,b,51":
+            apply(pool, cells)
+        file = wanted(pool, "roof,b,51")
+        edit(file, "antennas: 1$", "antennas: 2")
+        self.assertIn("of another kind", apply_stopped(pool, file).output)

@@ -230,6 +230,17 @@ TEST_F(Gate, WhatTheRadioCannotSendIsBlankAndIsToldAsSuch) {
   EXPECT_EQ(stage.sent<protocol::Aired>().at(0).carriers, 0);
 }
 
+using PoolsFirstSlot = PlayedPool;
+
+TEST_F(PoolsFirstSlot, IsToldAsAired) {
+  stage.run_until(slot_start(-1));
+  stage.play({kOwner}, kSite, [](auto& out) { Encoded{.context = {0, 1}}.write(out); });
+  stage.run_until(slot_start(2));
+  EXPECT_EQ(cell.aired.size(), 1);
+  stage.say({kUpper}, kSite, protocol::AskAired{0});
+  EXPECT_EQ(stage.sent<protocol::Aired>().at(0).carriers, 2);
+}
+
 TEST_F(Gate, AnUpperNodeIsNotToldThatAnothersSlotWasItsOwn) {
   send(packets());
   EXPECT_EQ(aired(), right);
