@@ -16,3 +16,19 @@ ranpool run scenarios/capacity.yaml --set fronthaul.transport=dpdk --set sites=2
 The ranges overlap, so no cost shows. At 48 sites both builds are far past this host's limit. No ladder was played, and the default transport was not compared.
 
 Simulating `kestrel-x10.yaml` for 0.04 s on one thread takes 192 s and 18.5 GB, against 139 s and 8.7 GB (one run each, on a busy machine). The causes are in [O18](bugs/O18-census-adds-every-site.md). Beside CI's other stages that passed the 300 s after which `scenarios.kestrel-x10` was killed, so it now has 900 s and starts first. What it plays and asserts is the same.
+
+## The first fixes of 0.7.1
+
+26f9aae6 and a035330f ran by turns, four times each, on an otherwise idle AMD EPYC virtual machine with AVX2. Its speed jumped between runs by up to a factor of two, so the ranges are wide. The commands were `bench_phy --benchmark_filter='^uplink/(all|small|edge)/'` and `bench/duel/duel.py scenarios/busy-hour.yaml BUILD --set sites=4 --passes 3`. Times are in microseconds, as the median and the range.
+
+| work | a035330f | 26f9aae6 |
+| --- | --- | --- |
+| Receiving a block, `all` | 17.2 (16.5 to 18.2) | 18.6 (9.2 to 18.6) |
+| The same, `small` | 4.9 (3.5 to 5.7) | 6.3 (3.5 to 6.4) |
+| The same, `edge` | 7.6 (5.1 to 9.1) | 10.3 (10.2 to 10.3) |
+| A server's carrier-slot | 51.3 (50.5 to 55.1) | 40.0 (31.2 to 41.5) |
+| The same, outside its jobs | 19.4 (19.1 to 21.1) | 19.4 (12.4 to 20.0) |
+
+In the runs at the host's usual speed, the receiver takes 11% to 14% longer for random blocks. [The check for shifted blocks](shifted-blocks.md) was expected to cost those nothing, so that was a wrong guess. The new guards cost nothing that shows outside the jobs. No fix was meant to shorten the jobs, and that fall is not traced, so it is not claimed as a gain.
+
+In both commits, `uplink/small/portable` and `uplink/edge/portable` stop with "a block did not decode".

@@ -14,4 +14,6 @@
 
 **Cost.** One more file for each server and upper node, written when a folder changes. A folder that was replaced more than 16 replacements ago passes for a new one. So does any, if the store is lost together with the folders of all nodes that knew.
 
+**A wrong first version.** A node could learn a new folder from the turns together with a map from before that replacement. After a restore it would then retire the live one. A model that tested the fix saw this by reading. The map is now read again whenever the folders have changed (`AReplacementBetweenTwoReadsIsNotTakenBackAfterARestore`).
+
 **Rejected on paper.** A time of creation in the id would order any two folders with no store. But clocks may be wrong, and a host with a flat battery could then never replace another.

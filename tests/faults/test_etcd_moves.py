@@ -1,6 +1,6 @@
 """Nodes follow the map again soon after etcd is back, whatever became of their connections."""
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 from harness.host import Host
 from harness.system import ROOT, spawn
 
@@ -37,3 +37,17 @@ class EtcdMoves(FaultTest):
         serve_until_all_follow(old)
         pool.until("all lack the map", lambda: all(node.metric("map_unreachable") for node in pool.nodes))
         serve_until_all_follow(new)
+
+    @open_bug("H908")
+    def test_etcd_starts_once_without_its_data(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        assert pool.etcd
+        etcd, turns = pool.etcd, f"/turns/{pool.epoch_s}000000000"
+        etcd.stop()
+        data = etcd.snapshot()
+        etcd.restore(None)
+        pool.until("the empty store gets a turn", lambda: '"number"' in etcd.text(turns))
+        etcd.restore(data)
+        pool.allow(0.4)
+        pool.expect_service()
+        pool.judge()

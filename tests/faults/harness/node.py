@@ -43,6 +43,7 @@ APPLICATION_KNOBS: dict[str, Word] = {
     "shared": "",  # a folder: it is then the library's DurableApplication, with a log there for each site
     "follows": 1,  # it takes other sites and carriers while it runs
     "most_entries": 65536,
+    "work_us": 0,  # wall time that it spends on each delivered block
     "downlink": 1,  # a block in each slot, for the places in turn
     "blank_slots": 0,  # it asks to be told of them, from its next start on
 }

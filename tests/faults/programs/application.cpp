@@ -106,6 +106,7 @@ class Recorder final : public upper::Application {
   }
 
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos /*now*/) override {
+    if (const int work_us = program_.whole("work_us"); work_us > 0) usleep(work_us);
     take("deliver", block, {}, entry);
   }
 
