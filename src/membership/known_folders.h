@@ -14,6 +14,7 @@ class KnownFolders {
   /// dropped.
   KnownFolders(const protocol::Settings& settings, std::shared_ptr<MapStore> saved);
 
+  bool are(const ByNode& present) const { return present == present_; }
   /// Gives `map` the retired folders that it lacks.
   void restore(PoolMap& map) const;
   /// The same, and gives `book` the folders that it lacks.

@@ -83,7 +83,7 @@ std::optional<PoolMap> TurnKeeper::replace_folders(const Folders& folders, const
   const Folders as_read = book.folders;
   PoolMap after = map;
   place(folders, after, book);
-  if (after == map) return after;
+  if (after == map && known_.are(as_read)) return after;
   book.folders = as_read;
   // Read after the book, so it has retired whatever the book's folders replaced.
   const MapStore::Stored stored = stores_.map->read(stop);

@@ -195,6 +195,19 @@ TEST_P(TurnsTest, ARestoredStoreIsToldAgainWhichAreRetiredEvenAfterARestart) {
   }
 }
 
+TEST_P(TurnsTest, AReplacementBetweenTwoReadsIsNotTakenBackAfterARestore) {
+  Player(settings, folder, kServer, 11).hear_and_look();
+  const auto restore = snapshot();
+  TurnKeeper keeper(settings, open_stores(folder.path(), settings));
+  const PoolMap read_before = stored();
+  Player(settings, folder, kServer, 12).hear_and_look();
+  ASSERT_TRUE(keeper.enter({}, read_before, {}));
+  restore();
+  ASSERT_TRUE(keeper.enter({}, stored(), {}));
+  EXPECT_TRUE(stored().is_retired(kServer, 11));
+  EXPECT_FALSE(stored().is_retired(kServer, 12));
+}
+
 TEST_P(TurnsTest, AServerTellsARestoredStoreWhomItReplaced) {
   const auto restore = snapshot();
   Player(settings, folder, kServer, 11).hear_and_look();
