@@ -113,9 +113,10 @@ void PoolMap::retire(NodeId node, node::FolderId folder) {
 }
 
 void PoolMap::retire_earlier(NodeId node, std::span<const node::FolderId> folders) {
-  for (auto folder = folders.rbegin(); folder != folders.rend(); ++folder) {
+  for (; !folders.empty(); folders = folders.first(folders.size() - 1)) {
+    const node::FolderId latest = folders.back();
     std::vector<node::FolderId>& listed = retired_[node];
-    if (listed.size() < kMostRetired && !is_retired(node, *folder)) listed.insert(listed.begin(), *folder);
+    if (listed.size() < kMostRetired && !is_retired(node, latest)) listed.insert(listed.begin(), latest);
   }
 }
 

@@ -22,7 +22,9 @@ class SharedFolder(FaultTest):
         with ThreadPoolExecutor(2) as threads:
             for _ in range(100):
                 words = "--if-version", pool.map_version(), "--shared"
-                drains = {s: threads.submit(pool.command, "drain", s, *words, on=s, check=False) for s in pair}
+                drains = {
+                    s: threads.submit(pool.command, "drain", s, *words, on=s, check=False) for s in pair
+                }
                 won = [server.name for server, ran in drains.items() if ran.result().status == 0]
                 self.assertEqual(len(won), 1, [ran.result() for ran in drains.values()])
                 stored = json.loads((pool.folder / "pool-map.json").read_text() or "{}")
@@ -43,4 +45,6 @@ class SharedFolder(FaultTest):
         pool.expect("it is not ready", lambda: site.get("/readyz")[0] != 200 and site.metric("hears_nobody"))
         mount.hang(False)
         pool.plug(site)
-        pool.expect("it is well", lambda: site.get("/readyz")[0] == 200 and not site.metric("map_unreachable"))
+        pool.expect(
+            "it is well", lambda: site.get("/readyz")[0] == 200 and not site.metric("map_unreachable")
+        )

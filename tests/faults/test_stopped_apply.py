@@ -139,7 +139,8 @@ class StoppedApply(FaultTest):
 
     def test_apply_from_another_folder_follows_what_a_restored_store_has_lost(self) -> None:
         pool = self.changed_from_another_folder()
-        assert (etcd := pool.etcd)
+        assert pool.etcd
+        etcd = pool.etcd
         etcd.restore(None)
         pool.until("etcd answers", etcd.answers)
         pool.expect(
@@ -155,7 +156,8 @@ class StoppedApply(FaultTest):
 
     def test_version_that_a_restored_store_gives_again_reaches_every_node(self) -> None:
         pool = self.changed_from_another_folder()
-        assert (etcd := pool.etcd)
+        assert pool.etcd
+        etcd = pool.etcd
         stop_all(pool)
         etcd.restore(None)
         pool.until("etcd answers", etcd.answers)
