@@ -19,10 +19,10 @@ namespace fs = std::filesystem;
 
 // The next run writes over these, and may be reading them.
 constexpr std::array kInputs = {"scenario.yaml", "scenario.rows", "scenario.upload"};
-constexpr std::array kResults = {"report.json",     "report.html",        "run.json",     "network.yaml",
-                                 "ranpool.log",     "prometheus.yml",     "alerts.yml",   "pool-map.json",
-                                 "pool-turns.json", "pool-config.json",   "applied.json", "fronthaul.pcap",
-                                 "pool.yaml",       rig::kFirstUppersFile};
+constexpr std::array kResults = {
+    "report.json",    "report.html",    "run.json",      "network.yaml",    "ranpool.log",
+    "prometheus.yml", "alerts.yml",     "pool-map.json", "pool-turns.json", "pool-config.json",
+    "applied.json",   "fronthaul.pcap", "pool.yaml",     "charts.json",     rig::kFirstUppersFile};
 constexpr std::array kFoldersByNode = {"history", "facts", "outside", "node-keys"};
 // What shows that a configured folder has been put to use.
 constexpr std::array kTraces = {"history",       "facts",           "spool",

@@ -15,6 +15,7 @@
 #include "rig/launch/cores.h"
 #include "rig/report/figures.h"
 #include "rig/scenario/carrier_mix.h"
+#include "rig/scenario/document.h"
 #include "rig/sim/simulator.h"
 #include "rig/sizing/estimator.h"
 #include "rig/sizing/logbook.h"
@@ -30,6 +31,8 @@ constexpr const char* kBestFile = "best-so-far.json";
 constexpr const char* kAnswerFile = "size.json";
 constexpr const char* kPageFile = "size.html";
 constexpr const char* kSizedFile = "sized.yaml";
+/// A month of hours for 4,000 cells.
+constexpr std::size_t kMostMbOfHours = 256;
 
 struct Arguments {
   std::filesystem::path scenario;
@@ -49,7 +52,7 @@ struct Arguments {
 
 /// For the length of one run.
 struct Network {
-  rig::Scenario pooled;
+  std::vector<rig::Scenario> pooled;  ///< by the load's number in `Runs`
   rig::Scenario boxed;
 };
 
@@ -135,12 +138,16 @@ struct Found {
 };
 
 /// What is to blame for the size that failed in the end, or else for the largest that had too few cores.
-std::vector<std::string> other_limits(const rig::Scenario& scenario, const sizing::Answer& answer,
-                                      sizing::Runs& runs, int draws, const sizing::Play& play) {
+std::vector<std::string> other_limits(
+    const Network& network, const sizing::Answer& answer, sizing::Runs& runs, int draws,
+    const std::function<sizing::Trial(const rig::Scenario&, int load)>& play_load) {
   const std::optional<sizing::Verdict> failed = answer.check.held ? answer.cores.too_small : answer.check;
   if (!failed) return {};
   const int run = failed->worst % draws;
-  auto limits = sizing::hidden_limits(scenario, failed->size, run, runs.play(failed->size, run), play);
+  const sizing::Trial worst = runs.play(failed->size, run);
+  const rig::Scenario& scenario = network.pooled.at(worst.load);
+  const sizing::Play play = [&](const rig::Scenario& changed) { return play_load(changed, worst.load); };
+  auto limits = sizing::hidden_limits(scenario, failed->size, run, worst, play);
   if (!answer.check.held) {
     if (const auto limit = sizing::deadline_limit(scenario, failed->size, run, play))
       limits.push_back(*limit);
@@ -167,31 +174,34 @@ Found pool_and_boxes(sizing::Runs& runs, const sizing::Options& options, int sit
 
 Found estimate(const Network& network, sizing::Estimator& estimator, int jobs,
                std::vector<sizing::Step>& steps) {
-  const rig::Scenario& scenario = network.pooled;
+  const rig::Scenario& scenario = network.pooled.front();
   sizing::Options options = estimator.options();
   options.on_verdict = [&](std::string_view step, const sizing::Verdict& verdict) {
     steps.push_back({std::string(step), verdict});
   };
-  sizing::Runs runs(estimator.player(), jobs);
+  std::vector<sizing::Runs::Player> players(network.pooled.size());
+  for (int load = 0; load < std::ssize(players); ++load)
+    players[load] = estimator.player(network.pooled[load], load);
+  sizing::Runs runs(players, jobs);
   constexpr int kBoxRuns = 4;
   Found found =
       pool_and_boxes(runs, options, scenario.settings.sites, kBoxRuns, [&](int site, int cores, int run) {
         return estimator.play(sizing::site_alone(network.boxed, site, cores, run));
       });
-  found.limits = other_limits(scenario, found.answer, runs, options.search_runs,
-                              [&](const rig::Scenario& changed) { return estimator.play(changed); });
+  found.limits =
+      other_limits(network, found.answer, runs, options.search_runs,
+                   [&](const rig::Scenario& changed, int load) { return estimator.play(changed, load); });
   return found;
 }
 
 Found search(const Network& network, sizing::Options options, const sizing::Answer& estimated,
              const Arguments& arguments, std::vector<sizing::Step>& steps) {
-  const rig::Scenario& scenario = network.pooled;
+  const rig::Scenario& scenario = network.pooled.front();
   const int jobs = arguments.jobs > 0 ? arguments.jobs : default_jobs(scenario);
+  std::uint64_t subject = sizing::subject_of(network.boxed);
+  for (const rig::Scenario& hour : network.pooled) subject = mix(subject, sizing::subject_of(hour));
   sizing::Logbook logbook =
-      arguments.out.empty()
-          ? sizing::Logbook()
-          : sizing::Logbook(arguments.out / "runs.jsonl",
-                            mix(sizing::subject_of(scenario), sizing::subject_of(network.boxed)));
+      arguments.out.empty() ? sizing::Logbook() : sizing::Logbook(arguments.out / "runs.jsonl", subject);
   fmt::print(
       stderr,
       "Sizing {} carriers in runs of {:g} s, {} at a time: about 8 steps of {} runs, then {} final ones "
@@ -220,21 +230,25 @@ Found search(const Network& network, sizing::Options options, const sizing::Answ
     tell_best("estimate", *estimated.size);
   }
 
-  sizing::Runs runs(
-      [&](const sizing::Size& size, int run) {
-        return logbook.recall_or(
-            fmt::format("pool {} {} {} {} {} {} {}", size.servers, size.cores_per_server, size.gbps,
-                        size.site_gbps, size.port_gbps, size.uplink_copies, run),
-            [&] { return sizing::play(sizing::with_a_loss(scenario, size, run)); });
-      },
-      jobs);
+  std::vector<sizing::Runs::Player> players(network.pooled.size());
+  for (int load = 0; load < std::ssize(players); ++load) {
+    players[load] = [&, load](const sizing::Size& size, int run) {
+      return logbook.recall_or(
+          fmt::format("pool {} {} {} {} {} {} {} {}", size.servers, size.cores_per_server, size.gbps,
+                      size.site_gbps, size.port_gbps, size.uplink_copies, run, load),
+          [&] { return sizing::play(sizing::with_a_loss(network.pooled[load], size, run)); });
+    };
+  }
+  sizing::Runs runs(players, jobs);
   Found found = pool_and_boxes(runs, options, scenario.settings.sites, (options.search_runs + 1) / 2,
                                [&](int site, int cores, int run) {
                                  return logbook.recall_or(fmt::format("box {} {} {}", site, cores, run), [&] {
                                    return sizing::play(sizing::site_alone(network.boxed, site, cores, run));
                                  });
                                });
-  found.limits = other_limits(scenario, found.answer, runs, std::numeric_limits<int>::max(), sizing::play);
+  found.limits =
+      other_limits(network, found.answer, runs, std::numeric_limits<int>::max(),
+                   [](const rig::Scenario& changed, int /*load*/) { return sizing::play(changed); });
   if (!arguments.out.empty()) std::filesystem::remove(arguments.out / kBestFile);
   return found;
 }
@@ -242,9 +256,10 @@ Found search(const Network& network, sizing::Options options, const sizing::Answ
 std::optional<sizing::Day> day_for(const rig::Scenario& scenario, const Arguments& arguments) {
   sizing::HourlyLoads measured;
   if (!arguments.hours.empty())
-    measured = sizing::read_hourly_loads(scenario, config::read_file(arguments.hours, "table of hours"),
-                                         arguments.hours);
+    measured = sizing::read_hourly_loads(
+        scenario, config::read_file(arguments.hours, "table of hours", kMostMbOfHours), arguments.hours);
   std::optional<sizing::Day> day = sizing::day_of(scenario, measured, arguments.quiet_percent / 100);
+  if (day && rig::leaves_uppers_open(arguments.scenario, arguments.overrides)) sizing::count_uppers(*day);
   if (day) fmt::print(stderr, "{}\n", day->assumed);
   return day;
 }
@@ -258,10 +273,11 @@ ExitStatus run_size(const Arguments& arguments) {
                               options.shapes.most_cores);
   const std::optional<sizing::Day> day = day_for(whole, arguments);
   if (day) whole = day->pooled;
-  Network network{whole, day ? day->own_peaks : whole};
-  const rig::Scenario& scenario = network.pooled;
-  network.pooled.duration = network.boxed.duration =
-      sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
+  Network network{{whole}, day ? day->own_peaks : whole};
+  if (day) network.pooled.insert(network.pooled.end(), day->others.begin(), day->others.end());
+  const rig::Scenario& scenario = network.pooled.front();
+  network.boxed.duration = sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
+  for (rig::Scenario& hour : network.pooled) hour.duration = network.boxed.duration;
   whole.duration = std::max(whole.duration, scenario.duration);
   if (!arguments.out.empty()) {
     make_folder(arguments.out);

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "config/bandwidth.h"
+#include "config/caseless.h"
 #include "config/csv.h"
 #include "config/feasible.h"
 #include "config/forms.h"
@@ -103,7 +104,7 @@ class InventoryCsv {
   }
 
   /// Earlier releases told names apart by their case, and saved them so.
-  std::string folded(const std::string& name) const { return is_saved_ ? name : text::lower(name); }
+  std::string folded(const std::string& name) const { return is_saved_ ? name : text::caseless(name); }
 
   std::string_view field(Column column) const { return csv_.field(headings_.place(column)); }
   [[noreturn]] void fail(Column column, std::string_view cause) const {
@@ -146,13 +147,23 @@ class InventoryCsv {
     return first != fields.end() && names_a_total(*first);
   }
 
+  /// A site's subtotal may repeat its id, but under another name.
+  bool has_own_id(const std::string& name) const {
+    const std::string id = folded(text::one_line(field(kSiteId)));
+    const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0; };
+    if (std::ranges::none_of(id, is_plain) || names_a_total(id) || may_name_a_total(id)) return false;
+    const auto known = numbers_.find(id);
+    return known == numbers_.end() || folded(keys_[known->second].name) == name;
+  }
+
   /// A label in another column counts only where the row names no site.
   bool is_total() const {
     if (is_saved_) return false;
-    const std::string name = text::lower(text::one_line(field(kSite)));
+    const std::string name = folded(text::one_line(field(kSite)));
     if (name.empty()) return labels_an_unnamed_row();
-    return names_a_total(name) || names_a_total(field(kCell)) ||
-           (!keys_.empty() && name == text::lower(keys_[last_].name) + " total");
+    if (names_a_total(field(kCell))) return true;
+    if (has_own_id(name)) return false;
+    return names_a_total(name) || (!keys_.empty() && name == folded(keys_[last_].name) + " total");
   }
 
   /// A site's own id says that it is a site. Beside its name, other columns may well say `Average`.
@@ -213,8 +224,8 @@ class InventoryCsv {
 
   /// Nothing for an empty cell. `unit` may follow the number.
   std::optional<double> number(Column column, std::string_view unit = "") const {
-    std::string digits = text::lower(field(column));
-    if (digits.empty()) return std::nullopt;
+    std::string digits = text::lower(text::one_line(field(column)));
+    if (field(column).empty()) return std::nullopt;
     const bool has_unit = !unit.empty() && digits.ends_with(unit);
     if (has_unit) digits.resize(digits.size() - unit.size());
     // In kHz or metres, 2,500 and 2.500 are as likely to have a thousands separator as three decimals.

@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kLargestFile = std::size_t{4} << 20;
 constexpr int kSitesPerUpper = 60;
 
 SheetGuide guide_in(const Values& values) {
@@ -119,18 +118,19 @@ int usual_shards(const protocol::Settings& settings) {
 
 }  // namespace
 
-std::string read_file(const fs::path& file, std::string_view what) {
+std::string read_file(const fs::path& file, std::string_view what, std::size_t most_mb) {
   std::ifstream in(file, std::ios::binary);
-  std::string yaml(kLargestFile + 1, '\0');
-  if (!in || in.read(yaml.data(), static_cast<std::streamsize>(yaml.size())).bad()) {
-    throw InputError(fmt::format("{}: cannot read the {}: {}", file.string(), what,
-                                 std::generic_category().message(errno)));
+  std::string bytes;
+  for (std::string piece(std::size_t{1} << 16, '\0'); !in.eof();) {
+    if (!in || in.read(piece.data(), std::ssize(piece)).bad()) {
+      throw InputError(fmt::format("{}: cannot read the {}: {}", file.string(), what,
+                                   std::generic_category().message(errno)));
+    }
+    bytes.append(piece, 0, in.gcount());
+    if (bytes.size() > most_mb << 20)
+      throw InputError(fmt::format("{}: a {} is at most {} MB", file.string(), what, most_mb));
   }
-  yaml.resize(in.gcount());
-  if (yaml.size() > kLargestFile) {
-    throw InputError(fmt::format("{}: a {} is at most {} MB", file.string(), what, kLargestFile >> 20));
-  }
-  return yaml;
+  return bytes;
 }
 
 void find_file(const Value& written, const fs::path& folder, fs::path& file) {

@@ -9,7 +9,7 @@
 namespace ranpool::config {
 
 /// `what` names it in a message.
-std::string read_file(const std::filesystem::path& file, std::string_view what);
+std::string read_file(const std::filesystem::path& file, std::string_view what, std::size_t most_mb = 4);
 /// Makes `file`, which `written` named, absolute.
 void find_file(const Value& written, const std::filesystem::path& folder, std::filesystem::path& file);
 /// Adds a value, or a section's values, by dotted key. Fails on a key that is unknown.

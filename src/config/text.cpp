@@ -83,7 +83,9 @@ std::string as_utf8(const std::string& bytes) {
 
 std::string one_line(std::string_view field) {
   std::string spaced = boost::replace_all_copy(std::string(field), "\"\"", "\"");
-  boost::replace_all(spaced, "\xC2\xA0", " ");
+  // The no-break space, the narrow one that French puts before %, and the thin space.
+  for (const char* space : {"\xC2\xA0", "\xE2\x80\xAF", "\xE2\x80\x89"})
+    boost::replace_all(spaced, space, " ");
   std::string line;
   for (const char c : spaced) {
     const bool is_space = static_cast<unsigned char>(c) <= ' ' || c == '\x7F';

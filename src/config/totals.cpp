@@ -31,7 +31,8 @@ bool is_a_totals_word(std::string_view word) {
   return std::ranges::count(kTotals, word) > 0 ||
          std::ranges::count(
              std::array{"subtotals", "sub-total", "zwischensumme", "ergebnis", "gesamtergebnis",
-                        "gesamtsumme", "grand_total", "grand-total", "grandtotal"},
+                        "gesamtsumme", "grand_total", "grand-total", "grandtotal", "totale", "totali",
+                        "totales", "totaal", "totalt", "totaux"},
              word) > 0;
 }
 

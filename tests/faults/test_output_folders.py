@@ -44,6 +44,13 @@ class OutputFolders(FaultTest):
         pool.start()
         pool.judge(may_alarm=True)
 
+    def test_simulate_keeps_the_users_own_charts(self) -> None:
+        charts = Path("out/charts.json")
+        charts.parent.mkdir()
+        charts.write_text("mine")
+        ranpool("simulate", trial(), "--out", "out", check=False)
+        self.assertEqual(charts.read_text(), "mine")
+
     def test_configure_is_forced_onto_a_stopped_deployment(self) -> None:
         self.force_onto_a_deployment("configure", is_running=False)
 

@@ -464,5 +464,26 @@ TEST_F(Cells, ASitesOwnBoxIsSizedForItsOwnCarriers) {
   EXPECT_DOUBLE_EQ(alone.traffic.uplink_load, 0.3);
 }
 
+// V756.
+TEST_F(Cells, MayHaveANoBreakSpaceBeforeTheirUnits) {
+  const Scenario scenario =
+      load("site,bandwidth_mhz,ul_prb_util,dl_prb_util\nA,20\u00A0MHz,25\u00A0%,50\u202F%\n");
+  EXPECT_THAT(scenario.inventory.sites.at(0).carriers.at(0).utilisation, ElementsAre(0.25, 0.5));
+}
+
+TEST_F(Cells, AreOfOneSiteInAnyCaseOfAnyAlphabet) {
+  EXPECT_EQ(load("site,prbs\nMünchen,51\nОмск,51\nMÜNCHEN,51\nОМСК,51\nMunchen,51\n").settings.sites, 3);
+}
+
+TEST_F(Cells, HaveNoTotalOfAnotherLanguageForASite) {
+  EXPECT_THAT(error_of("site,prbs\nA,51\nB,51\nTotale,102\n"), HasSubstr("'Totale' may be a total"));
+}
+
+TEST_F(Cells, MayHaveASiteCalledTotalThatHasItsOwnId) {
+  const Scenario scenario =
+      load("site_id,site,prbs\n1,A,51\n1,Total,51\n2,Total,24\n2,Total,24\n-,Total,99\n,Total,99\n");
+  EXPECT_THAT(widths_of(scenario), ElementsAre(51, 0, 24, 24));
+}
+
 }  // namespace
 }  // namespace ranpool::rig

@@ -72,4 +72,11 @@ void Document::override_event(const Value& value, std::string_view path) {
   }
 }
 
+bool leaves_uppers_open(const std::filesystem::path& file, const std::vector<std::string>& overrides) {
+  Document document(Value::parse(config::read_file(file, "scenario"), file.string(), true));
+  for (const std::string& assignment : overrides) document.override_with(assignment);
+  const auto uppers = document.values().find("pool.uppers");
+  return uppers == document.values().end() || uppers->second.word() == "auto";
+}
+
 }  // namespace ranpool::rig

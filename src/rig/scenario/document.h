@@ -28,4 +28,7 @@ class Document {
   std::vector<EventValues> events_;
 };
 
+/// Whether the scenario in `file`, with these overrides, has `pool.uppers: auto`.
+bool leaves_uppers_open(const std::filesystem::path& file, const std::vector<std::string>& overrides);
+
 }  // namespace ranpool::rig

@@ -54,6 +54,13 @@ class Trace {
   Slot first_slot() const { return header_.first_slot; }
   Slot last_slot() const { return header_.last_slot; }
 
+  /// For a network of that site alone, whose rows keep their `site`. It can be played, and not saved.
+  Trace of_site(int site) const {
+    Trace part = *this;
+    part.sites_ = {sites_.at(site)};
+    return part;
+  }
+
   void save(const std::filesystem::path& file) const;
 
  private:

@@ -7,6 +7,7 @@
 #include <numbers>
 
 #include "rig/scenario/carrier_mix.h"
+#include "rig/scenario/upper_count.h"
 #include "rig/sizing/estimator.h"
 
 namespace ranpool::rig::sizing {
@@ -103,9 +104,32 @@ Scenario in_hours(Scenario scenario, const std::vector<Hours>& loads,
   return parse_scenario(to_yaml(scenario));
 }
 
+bool covers(const Scenario& one, const Scenario& other) {
+  const auto has_as_much = [](const Inventory::Carrier& a, const Inventory::Carrier& b) {
+    return a.utilisation[0] >= b.utilisation[0] && a.utilisation[1] >= b.utilisation[1];
+  };
+  return std::ranges::equal(one.inventory.sites, other.inventory.sites, [&](const auto& a, const auto& b) {
+    return std::ranges::equal(a.carriers, b.carriers, has_as_much);
+  });
+}
+
+std::vector<Scenario> hours_beyond(const Scenario& pooled, const std::vector<Hours>& loads) {
+  std::vector<Scenario> hours;
+  for (int hour = 0; hour < kHours; ++hour) {
+    Scenario then = in_hours(pooled, loads, [&](int /*site*/, std::size_t /*way*/) { return Source{hour}; });
+    const auto covers_it = [&](const Scenario& other) { return covers(other, then); };
+    if (covers_it(pooled) || std::ranges::any_of(hours, covers_it)) continue;
+    std::erase_if(hours, [&](const Scenario& other) { return covers(then, other); });
+    hours.push_back(std::move(then));
+  }
+  return hours;
+}
+
 std::string in_words(const Day& day, const HourlyLoads& measured, int shaped, int flat, double quiet_share) {
   std::string text = fmt::format(
-      "The pool is sized for {:02}:00, and each box for its own site's worst hour.", day.worst_hour);
+      "The pool is sized for {:02}:00, which has the most work, and for every other hour. Each box is sized "
+      "for its own site's worst hour.",
+      day.worst_hour);
   if (!measured.reading.empty()) text += " " + measured.reading;
   if (shaped > 0) {
     text += fmt::format(
@@ -158,10 +182,23 @@ std::optional<Day> day_of(const Scenario& scenario, const HourlyLoads& measured,
   day.worst_hour = worst_of(day.hours);
   const std::array sources = {source_of(day, loads, 0), source_of(day, loads, 1)};
   day.pooled = in_hours(scenario, loads, [&](int /*site*/, std::size_t way) { return sources.at(way); });
+  day.others = hours_beyond(day.pooled, loads);
   day.own_peaks =
       in_hours(scenario, loads, [&](int site, std::size_t /*way*/) { return Source{own_worst[site]}; });
   day.assumed = in_words(day, measured, shaped, flat, quiet_share);
   return day;
+}
+
+void count_uppers(Day& day) {
+  const auto needed = [](Scenario hour) {
+    // They may name an upper node that a count by sites alone does not have.
+    hour.events.clear();
+    return uppers_for_traffic(parse_scenario(to_yaml(hour), {"pool.uppers=auto"}));
+  };
+  int& most = day.pooled.settings.uppers;
+  most = std::max(most, needed(day.pooled));
+  for (const Scenario& hour : day.others) most = std::max(most, needed(hour));
+  for (Scenario& hour : day.others) hour.settings.uppers = most;
 }
 
 }  // namespace ranpool::rig::sizing

@@ -29,8 +29,11 @@ struct Day {
   std::array<Demand, kHours> hours;
   int worst_hour = 0;
   double cores_of_own_peaks = 0;  ///< if every site had its own worst hour at once
-  /// What the pool is sized for: the worst hour, with each direction raised to the link's own worst.
+  /// What the search begins with: the worst hour, with each direction raised to the link's own worst.
   Scenario pooled;
+  /// What the pool must hold too. A lower mean can need more: of one site's two servers, or in one TDD slot.
+  /// So an hour is left out only if `pooled` or one of these has at least its load on every carrier.
+  std::vector<Scenario> others;
   /// What the boxes are sized for: each site in its own worst hour.
   Scenario own_peaks;
   std::string assumed;
@@ -39,5 +42,8 @@ struct Day {
 /// A carrier with no `measured` hours falls from its `busy_hour` along a cosine, to `quiet_share` of its load
 /// twelve hours later. One with neither is busy all day. Nothing if all are.
 std::optional<Day> day_of(const Scenario& scenario, const HourlyLoads& measured, double quiet_share);
+
+/// For `pool.uppers: auto`: gives the whole day the upper nodes of the hour that needs the most.
+void count_uppers(Day& day);
 
 }  // namespace ranpool::rig::sizing

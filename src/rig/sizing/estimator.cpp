@@ -156,17 +156,20 @@ Estimator::Estimator(const Scenario& scenario, Options options, int jobs)
   on_servers_.clear();
 }
 
-Runs::Player Estimator::player() {
-  return [this](const Size& size, int run) {
-    return play(with_a_loss(scenario_, size, run % options_.search_runs));
+Runs::Player Estimator::player(const Scenario& scenario, int hour) {
+  return [this, &scenario, hour](const Size& size, int run) {
+    return play(with_a_loss(scenario, size, run % options_.search_runs), hour);
   };
 }
 
-Trial Estimator::play(const Scenario& scenario) {
+Trial Estimator::play(const Scenario& scenario, int hour) {
   const protocol::Settings& settings = scenario.settings;
   const bool is_a_box = settings.servers < Shapes::kFewestServers;
-  const LoadKey key{is_a_box, scenario.seed, settings.sites, settings.mtu, settings.deadline};
-  const Load& load = loads_.get(key, [&] { return draw_load(scenario, ticks_); });
+  const LoadKey key{is_a_box, scenario.seed, settings.sites, settings.mtu, settings.deadline, hour};
+  const auto draw = [&] { return draw_load(scenario, ticks_); };
+  // A whole day's draws would take too much memory to keep.
+  const Load unkept = hour == 0 ? Load() : draw();
+  const Load& load = hour == 0 ? loads_.get(key, draw) : unkept;
   const std::vector<protocol::Pair> pairs = pairs_after_the_loss(scenario);
   OnLinks links = is_a_box ? OnLinks() : try_links(settings, pairs, load);
   const int stretch = std::clamp<int>((links.stretch + kStretchStep / 2) / kStretchStep * kStretchStep,

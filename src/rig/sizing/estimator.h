@@ -21,9 +21,12 @@ class Estimator {
   const Options& options() const { return options_; }
   Nanos run_length() const { return ticks_ * kSlotTime; }
   /// As sizing::play, for a scenario that trial.h has made of the first. Any threads may call it at once.
-  Trial play(const Scenario& scenario);
+  /// For one that is made of another hour of the first's day, `hour` is a number of its own above 0.
+  Trial play(const Scenario& scenario, int hour = 0);
   /// For `Runs`. Run numbers from `Options::search_runs` on begin again with the first draw.
-  Runs::Player player();
+  Runs::Player player() { return player(scenario_, 0); }
+  /// `scenario` outlives it.
+  Runs::Player player(const Scenario& scenario, int hour);
 
  private:
   /// Works each value out once, on the first thread that asks for it.
@@ -43,8 +46,8 @@ class Estimator {
     std::mutex mutex_;
     std::map<Key, std::shared_future<Value>> values_;
   };
-  /// Whether it is a box's, the seed, the sites, the MTU and the deadline.
-  using LoadKey = std::tuple<bool, std::uint64_t, int, int, Nanos>;
+  /// Whether it is a box's, the seed, the sites, the MTU, the deadline and the hour.
+  using LoadKey = std::tuple<bool, std::uint64_t, int, int, Nanos, int>;
 
   Scenario scenario_;
   Options options_;

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "config/caseless.h"
 #include "config/headings.h"
 #include "config/text.h"
 #include "rig/sizing/day.h"
@@ -22,11 +23,10 @@ class HourlyCsv {
   HourlyCsv(const Scenario& scenario, const std::string& bytes, const std::string& name)
       : scenario_(scenario), name_(name), in_(text::as_utf8(bytes)), csv_(in_, name) {
     for (const Inventory::Site& site : scenario.inventory.sites)
-      sites_.try_emplace(text::lower(site.name), &site - scenario.inventory.sites.data());
-    config::SheetGuide guide;
-    guide.headings[Column::kBusyHour] = "hour";
+      sites_.try_emplace(text::caseless(site.name), &site - scenario.inventory.sites.data());
     const auto lacks = [&](const config::Csv::Fields& fields) {
-      headings_ = config::Headings(fields, guide);
+      headings_ = config::Headings(fields, guide_for(fields));
+      note_unread(fields);
       config::Csv::Fields missing;
       for (const Column column : kNeeded) {
         if (!headings_.has(column)) missing.push_back(name_of(column));
@@ -44,6 +44,7 @@ class HourlyCsv {
       const std::optional<int> hour = config::hour_of_day(field(Column::kBusyHour));
       if (!hour) fail(Column::kBusyHour, config::kNotAnHour);
       const std::array row = {utilisation(Column::kUplink), utilisation(Column::kDownlink)};
+      refuse_unread_cell();
       for (const CarrierId id : carriers()) {
         std::optional<Hours>& hours = loads.carriers[id];
         if (!hours) hours = unread;
@@ -65,12 +66,53 @@ class HourlyCsv {
     if (count == 0) csv_.fail("there are no rows under the header");
     loads.reading = fmt::format("{} carriers have their hours from {}, where each hour's highest row counts.",
                                 count, text::as_utf8(name_));
+    for (const auto& [place, heading] : unread_) {
+      if (!heading.empty()) loads.reading += fmt::format(" Its column {} is left out.", text::quote(heading));
+    }
     return loads;
   }
 
  private:
   static constexpr std::array kNeeded = {Column::kSite, Column::kBusyHour, Column::kUplink,
                                          Column::kDownlink};
+
+  static constexpr std::array kAsInTheSheet = {Column::kSite,   Column::kSiteId, Column::kCell,
+                                               Column::kCellId, Column::kUplink, Column::kDownlink};
+
+  /// One tool exports both files, so a heading means here what it means in the sheet.
+  config::SheetGuide guide_for(const config::Csv::Fields& fields) const {
+    config::SheetGuide guide;
+    guide.headings[Column::kBusyHour] = "hour";
+    for (const Column column : kAsInTheSheet) {
+      const std::string& heading = scenario_.inventory.reading.headings[column];
+      if (std::ranges::count(fields, config::folded(heading), config::folded) > 0)
+        guide.headings[column] = heading;
+    }
+    return guide;
+  }
+
+  void note_unread(const config::Csv::Fields& fields) {
+    unread_.clear();
+    for (std::size_t place = 0; place < fields.size(); ++place)
+      unread_[place] = text::one_line(fields[place]);
+    unread_.erase(headings_.place(Column::kBusyHour));
+    for (const Column column : kAsInTheSheet) unread_.erase(headings_.place(column));
+  }
+
+  /// Or one cell's row would count for its whole site.
+  void refuse_unread_cell() const {
+    if (headings_.has(Column::kCell) || headings_.has(Column::kCellId)) return;
+    for (const auto& [place, heading] : unread_) {
+      const std::string value = text::caseless(text::one_line(csv_.field(place)));
+      for (const Inventory::Carrier& carrier : scenario_.inventory.sites[site()].carriers) {
+        if (value.empty() || value != text::caseless(carrier.name)) continue;
+        csv_.fail(
+            fmt::format("{} under {} is the name of a cell: head that column `cell`, or delete it if each "
+                        "row is for a whole site",
+                        text::quote(carrier.name), text::quote(heading)));
+      }
+    }
+  }
 
   static std::string_view name_of(Column column) {
     return column == Column::kBusyHour ? "hour" : facts_of(column).name;
@@ -81,7 +123,7 @@ class HourlyCsv {
   }
 
   double utilisation(Column column) const {
-    std::string digits(field(column));
+    std::string digits = text::one_line(field(column));
     const double per_unit = std::erase(digits, '%') > 0 ? 100 : headings_.per_unit(column);
     std::ranges::replace(digits, ',', '.');
     const double share = text::number(text::trimmed(digits)).value_or(-1) / per_unit;
@@ -92,7 +134,7 @@ class HourlyCsv {
   /// What the sheet may call the row's site or cell, in the order to try: it tells namesakes apart by their
   /// ids.
   std::array<std::string, 2> names(Column name, Column id) const {
-    const auto word = [&](Column column) { return text::lower(text::one_line(field(column))); };
+    const auto word = [&](Column column) { return text::caseless(text::one_line(field(column))); };
     return {fmt::format("{} ({})", word(name), word(id)), word(name)};
   }
 
@@ -111,7 +153,7 @@ class HourlyCsv {
       std::vector<CarrierId> ids;
       CarrierId id = its_site * scenario_.settings.carriers_per_site;
       for (const Inventory::Carrier& carrier : scenario_.inventory.sites[its_site].carriers) {
-        if (cell.empty() || cell == text::lower(carrier.name)) ids.push_back(id);
+        if (cell.empty() || cell == text::caseless(carrier.name)) ids.push_back(id);
         ++id;
       }
       if (!ids.empty()) return ids;
@@ -124,6 +166,7 @@ class HourlyCsv {
   std::istringstream in_;
   config::Csv csv_;
   config::Headings headings_;
+  std::map<std::size_t, std::string> unread_;  ///< headings, by their place
   std::map<std::string, int> sites_;
 };
 

@@ -9,7 +9,7 @@
 namespace ranpool::rig::sizing {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trial, sound, note, busy_cores, gbps, refused, blank, refused_for,
-                                   worst_site)
+                                   worst_site, at_any_size)
 
 Logbook::Logbook(const std::filesystem::path& file, std::uint64_t subject) {
   const std::string heading = nlohmann::json{{"subject", subject}}.dump();

@@ -22,6 +22,8 @@ class Tally {
     ++verdict_.runs;
     verdict_.failures += trial.strain() > 1 ? 1 : 0;
     if (!trial.sound && verdict_.unsound++ == 0) verdict_.note = trial.note;
+    if (trial.strain() <= 1 && !trial.at_any_size.empty() && verdict_.spoilt++ == 0)
+      verdict_.why_spoilt = trial.at_any_size;
     verdict_.refused += trial.refused;
     verdict_.blank += trial.blank;
     refused_ += std::min(trial.refused / kMostRefused, kMostWeight);
@@ -74,19 +76,39 @@ class Tally {
 
 }  // namespace
 
+std::vector<int> Runs::unsearched_loads() const {
+  std::vector<int> loads;
+  for (int load = 0; load < std::ssize(players_); ++load) {
+    if (std::ranges::count(searched_, load) == 0) loads.push_back(load);
+  }
+  return loads;
+}
+
 Trial Runs::play(const Size& size, int run) {
+  std::vector<Trial> trials;
+  trials.reserve(searched_.size());
+  for (const int load : searched_) trials.push_back(play(size, run, load));
+  Trial worst = *std::ranges::max_element(trials, {}, &Trial::strain);
+  for (const Trial& trial : trials) {
+    if (worst.at_any_size.empty()) worst.at_any_size = trial.at_any_size;
+  }
+  return worst;
+}
+
+Trial Runs::play(const Size& size, int run, int load) {
   {
     const std::scoped_lock lock(mutex_);
-    if (const auto known = trials_.find({size, run}); known != trials_.end()) return known->second;
+    if (const auto known = trials_.find({size, run, load}); known != trials_.end()) return known->second;
   }
   Trial trial;
   try {
-    trial = player_(size, run);
+    trial = players_.at(load)(size, run);
   } catch (const InputError& impossible) {
     trial.note = impossible.what();
   }
   const std::scoped_lock lock(mutex_);
-  return trials_[{size, run}] = trial;
+  trial.load = load;
+  return trials_[{size, run, load}] = trial;
 }
 
 void Runs::take_job() {
@@ -112,19 +134,20 @@ void Runs::for_each(int count, const std::function<bool(int)>& work) {
 }
 
 Verdict Runs::judge(const Size& size, const Batch& batch) {
+  const auto of_batch = [&](int run) { return batch.load ? play(size, run, *batch.load) : play(size, run); };
   // In the order in which they end, this only spares work. The verdict takes them in the order of their
   // numbers.
   Tally so_far(batch);
   std::mutex tallying;
   for_each(batch.count, [&](int index) {
-    const Trial trial = play(size, batch.first + index);
+    const Trial trial = of_batch(batch.first + index);
     const std::scoped_lock lock(tallying);
     so_far.add(index, trial);
     return so_far.may_hold();
   });
   Tally tally(batch);
   for (int run = batch.first; run < batch.first + batch.count && tally.may_hold(); ++run)
-    tally.add(run, play(size, run));
+    tally.add(run, of_batch(run));
   return tally.verdict(size);
 }
 

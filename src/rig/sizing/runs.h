@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "rig/sizing/trial.h"
 
@@ -21,6 +22,13 @@ struct Verdict {
   double blank = 0;
   int worst = -1;    ///< the number of the most strained run
   std::string note;  ///< why it did not hold
+  /// Runs beside the failures that were not held for what no size can change, and the first one's reason.
+  int spoilt = 0;
+  std::string why_spoilt = {};
+
+  int runs_held() const { return runs - failures - spoilt; }
+  /// Of the means: 1 is at the limits.
+  double strain() const { return std::max(refused / kMostRefused, blank / kMostBlank); }
 };
 
 /// Some runs, by number. Refusals and blank slots are judged over all of them together.
@@ -30,14 +38,23 @@ struct Batch {
   int may_be_unsound = 0;
   double share_of_limits = 1;                      ///< that the means may reach
   int may_fail = std::numeric_limits<int>::max();  ///< each by itself
+  std::optional<int> load = {};                    ///< this one alone, and not those that are searched
 };
 
 /// Plays runs for any number of threads, `jobs` at a time, and none twice.
+///
+/// A day has several loads, by number. A run is the most strained of those that are searched, at first only
+/// 0.
 class Runs {
  public:
   using Player = std::function<Trial(const Size&, int run)>;
 
-  Runs(Player player, int jobs) : player_(std::move(player)), jobs_(jobs), free_(jobs) {}
+  Runs(Player player, int jobs) : Runs(std::vector{std::move(player)}, jobs) {}
+  Runs(std::vector<Player> by_load, int jobs) : players_(std::move(by_load)), jobs_(jobs), free_(jobs) {}
+
+  std::vector<int> unsearched_loads() const;
+  /// Not while anything is being played.
+  void search_too(int load) { searched_.push_back(load); }
 
   Trial play(const Size& size, int run);
   /// Stops once the verdict is certain to be against.
@@ -47,16 +64,18 @@ class Runs {
   void for_each(int count, const std::function<bool(int)>& work);
 
  private:
+  Trial play(const Size& size, int run, int load);
   void take_job();
   void end_job();
 
-  Player player_;
+  std::vector<Player> players_;
+  std::vector<int> searched_ = {0};
   int jobs_;
   /// Not a std::counting_semaphore, which in GCC 12 can leave a thread asleep beside a free count.
   int free_;
   std::condition_variable freed_;
   std::mutex mutex_;
-  std::map<std::pair<Size, int>, Trial> trials_;
+  std::map<std::tuple<Size, int, int>, Trial> trials_;
 };
 
 }  // namespace ranpool::rig::sizing

@@ -14,6 +14,7 @@ constexpr double kPrecision = 1.04;
 constexpr double kGrowth = 1.06;
 constexpr int kMostDoublings = 4;
 constexpr int kMostChecks = 12;
+constexpr int kRunsOfAnEasyLoad = 8;
 constexpr double kLeastGbps = 0.01;
 constexpr double kPlentyGbps = 100'000;
 constexpr double kPlentySiteGbps = 400;
@@ -34,6 +35,13 @@ double port_above(double gbps) {
 double to_three_digits(double value) {
   const double scale = std::pow(10, std::max(0.0, 2 - std::floor(std::log10(value))));
   return std::round(value * scale) / scale;
+}
+
+/// A small network spoils a few by chance.
+void count_spoilt_runs(Verdict& verdict) {
+  if (!verdict.held || 2 * verdict.spoilt <= verdict.runs) return;
+  verdict.held = false;
+  verdict.note = verdict.why_spoilt;
 }
 
 class Search {
@@ -74,12 +82,42 @@ class Search {
     return found;
   }
 
+  /// Of the loads that were not searched, the one that a size which `held` falls most short of.
+  std::optional<int> missed_load(const Verdict& held) {
+    if (!held.held) return std::nullopt;
+    Batch all = final_batch();
+    // A crash refuses a little at any size, so the searched loads too may have had no room to spare.
+    all.share_of_limits = std::clamp(2 * held.strain(), kFinalShareOfLimits, 1.0);
+    all.may_fail = std::max(all.may_fail, held.failures);
+    all.may_be_unsound = held.unsound;
+    // Most hours are far from the limits, which a few runs show.
+    Batch few{all.first, std::min(all.count, kRunsOfAnEasyLoad), 0, all.share_of_limits / 2, 0};
+    std::optional<int> missed;
+    double most = -1;
+    for (const int load : runs_.unsearched_loads()) {
+      few.load = all.load = load;
+      if (runs_.judge(held.size, few).held) continue;
+      const Verdict verdict = judge("other hour", held.size, all);
+      if (verdict.held || verdict.strain() <= most) continue;
+      most = verdict.strain();
+      missed = load;
+    }
+    return missed;
+  }
+
  private:
+  Batch final_batch() const {
+    Batch batch{options_.search_runs, options_.final_runs, 0, kFinalShareOfLimits};
+    // The failures may all be among the crashes within a peak, of which 19 of 20 must hold too.
+    batch.may_fail = (options_.has_peaks ? batch.count * kRunsInPeaks / kRunsInTurn : batch.count) / 20;
+    return batch;
+  }
+
   Verdict judge(std::string_view step, const Size& size, const Batch& batch) {
     Verdict verdict = runs_.judge(size, batch);
     const std::scoped_lock lock(telling_);
     // Steps that round to one size are told once.
-    if (options_.on_verdict && told_.emplace(size, batch.first, batch.share_of_limits).second)
+    if (options_.on_verdict && told_.emplace(size, batch.first, batch.share_of_limits, batch.load).second)
       options_.on_verdict(step, verdict);
     return verdict;
   }
@@ -231,9 +269,7 @@ class Search {
   }
 
   Verdict check(std::string_view step, Size size) {
-    Batch batch{options_.search_runs, options_.final_runs, 0, kFinalShareOfLimits};
-    // The failures may all be among the crashes within a peak, of which 19 of 20 must hold too.
-    batch.may_fail = (options_.has_peaks ? batch.count * kRunsInPeaks / kRunsInTurn : batch.count) / 20;
+    Batch batch = final_batch();
     const auto to_the_limits = [&] { return Batch{batch.first, batch.count, batch.count / 20}; };
     for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
       if (options_.on_best && size.uplink_copies == 1 && size != with_margin(best_)) options_.on_best(size);
@@ -257,16 +293,29 @@ class Search {
   Start best_;
   Size plenty_;
   std::mutex telling_;
-  std::set<std::tuple<Size, int, double>> told_;
+  std::set<std::tuple<Size, int, double, std::optional<int>>> told_;
 };
 
 }  // namespace
 
 double Answer::assured_share() const {
-  return boost::math::binomial::find_lower_bound_on_p(check.runs, check.runs - check.failures, 0.05);
+  return boost::math::binomial::find_lower_bound_on_p(check.runs, check.runs_held(), 0.05);
 }
 
-Answer find_size(Runs& runs, const Options& options) { return Search(runs, options).answer(); }
+Answer find_size(Runs& runs, const Options& options) {
+  while (true) {
+    Search search(runs, options);
+    Answer found = search.answer();
+    std::optional<int> missed = search.missed_load(found.check);
+    if (!missed && found.without_multicast) missed = search.missed_load(*found.without_multicast);
+    if (!missed) {
+      count_spoilt_runs(found.check);
+      if (found.without_multicast) count_spoilt_runs(*found.without_multicast);
+      return found;
+    }
+    runs.search_too(*missed);
+  }
+}
 
 std::optional<double> least_cores(Runs& runs, const Options& options) {
   return Search(runs, options).cores_alone();

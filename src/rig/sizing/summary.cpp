@@ -128,9 +128,8 @@ std::string describe(const Size& size) {
 
 std::string describe(const Verdict& verdict) {
   if (!verdict.held) return fmt::format("fails ({})", verdict.note);
-  if (verdict.failures == 0) return fmt::format("holds in each of {} runs", verdict.runs);
-  return fmt::format("holds on the whole, but in only {} of {} runs", verdict.runs - verdict.failures,
-                     verdict.runs);
+  if (verdict.runs_held() == verdict.runs) return fmt::format("holds in each of {} runs", verdict.runs);
+  return fmt::format("holds on the whole, but in only {} of {} runs", verdict.runs_held(), verdict.runs);
 }
 
 Json figures_of(const Size& size) {
@@ -195,11 +194,13 @@ Json summarise(const Scenario& scenario, const Options& options, const Answer& a
   const Size& size = answer.size.value();
   const Verdict& check = answer.check;
   Json confidence = {{"runs", check.runs},
-                     {"held", check.runs - check.failures},
+                     {"held", check.runs_held()},
                      {"run_s", seconds(scenario.duration)},
                      {"assured_share", answer.assured_share()}};
   confidence["refused_prb_share"] = check.refused;
   confidence["downlink_blank_share"] = check.blank;
+  if (check.spoilt > 0)
+    confidence["not_held_at_any_size"] = {{"runs", check.spoilt}, {"because", check.why_spoilt}};
   if (!check.held) confidence["failure"] = check.note;
   return {{"mode", "simulated"},
           {"held", check.held},

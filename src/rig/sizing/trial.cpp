@@ -21,7 +21,20 @@ constexpr Nanos kCarrierTime = millis(30'000);
 constexpr std::uint64_t kRunLabel = 0x73697A65;
 
 /// By way of its text, so that it gets every check that a user's would.
-Scenario checked(const Scenario& scenario) { return parse_scenario(to_yaml(scenario)); }
+Scenario checked(const Scenario& scenario) {
+  Scenario read = parse_scenario(to_yaml(scenario));
+  // No file has one site's part of a trace.
+  if (!read.traffic.trace_rows) read.traffic.trace_rows = scenario.traffic.trace_rows;
+  return read;
+}
+
+/// With its own rows of the trace.
+Scenario only_site(const Scenario& scenario, int site) {
+  Scenario part = only_sites(scenario, {site});
+  if (const auto& trace = scenario.traffic.trace_rows)
+    part.traffic.trace_rows = std::make_shared<Trace>(trace->of_site(site));
+  return part;
+}
 
 Scenario for_run(Scenario scenario, int run) {
   scenario.seed = mix(mix(scenario.seed, kRunLabel), run) >> 32;
@@ -236,7 +249,7 @@ Scenario only_sites(const Scenario& scenario, const std::vector<int>& sites) {
 }
 
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
-  Scenario alone = for_run(only_sites(scenario, {site}), run);
+  Scenario alone = for_run(only_site(scenario, site), run);
   alone.seed += site;
   // The protocol needs a second server for its copies. Its cores are not counted, and it takes no load.
   constexpr double kNoLink = 1000;
@@ -254,10 +267,13 @@ Trial play(const Scenario& scenario) {
   sim::Simulator simulator(scenario);
   const Report report = simulator.check();
   auto reasons = report.json.at("not_held_because").get<std::vector<std::string>>();
-  std::erase_if(reasons, [](const std::string& reason) {
-    // The first two are up to the channel and the traffic, and a small network meets them by chance.
-    return std::ranges::any_of(std::array{"first tries", "no uplink block", "were refused", "were blank"},
-                               [&](const char* words) { return reason.find(words) != std::string::npos; });
+  std::string at_any_size;
+  std::erase_if(reasons, [&](const std::string& reason) {
+    const auto says = [&](const char* words) { return reason.find(words) != std::string::npos; };
+    if (!says("first tries") && !says("no uplink block")) return says("were refused") || says("were blank");
+    // These are up to the channel and the traffic, so they must not steer the search.
+    at_any_size = reason;
+    return true;
   });
   if (!report.on_time) reasons.push_back(report.held_figures());
   const Report::Json& uplink = report.json.at("uplink");
@@ -268,7 +284,8 @@ Trial play(const Scenario& scenario) {
           uplink.at("refused_prb_share").get<double>(),
           report.json.at("downlink").at("blank_share").get<double>(),
           uplink.at("refused_for").get<std::map<std::string, std::int64_t>>(),
-          worst_site(report.json.at("sites"))};
+          worst_site(report.json.at("sites")),
+          at_any_size};
 }
 
 std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& size, int run,
@@ -285,7 +302,7 @@ std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& siz
                                    *strain <= 1 ? "holds" : "comes much nearer to holding"));
     }
   }
-  const auto alone = strain_of(only_sites(scenario, {failed.worst_site}), size, run, player);
+  const auto alone = strain_of(only_site(scenario, failed.worst_site), size, run, player);
   if (alone && *alone > 1 && (!failed.sound || *alone >= failed.strain() / 2)) {
     limits.push_back(fmt::format(
         "One site{}{} is not held even with these servers to itself, since it is served by two of "

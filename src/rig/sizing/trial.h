@@ -41,6 +41,9 @@ struct Trial {
   double blank = 0;    ///< of downlink slots
   std::map<std::string, std::int64_t> refused_for = {};
   int worst_site = 0;
+  /// Why the report does not hold it, of the reasons that no size can change.
+  std::string at_any_size = {};
+  int load = 0;  ///< which of those that `Runs` plays
 
   /// Above 1 if the run by itself is not held.
   double strain() const {
@@ -74,7 +77,8 @@ Scenario at_size(const Scenario& scenario, const Size& size);
 /// server, and the others take turns. That loss takes the place of the scenario's own, whose moment one run
 /// in eight keeps.
 Scenario with_a_loss(const Scenario& scenario, const Size& size, int run);
-/// The network cut down to some sites, with their load and the events that name them. It is not checked.
+/// The network cut down to some sites, with their mean load and the events that name them, and no trace. It
+/// is not checked.
 Scenario only_sites(const Scenario& scenario, const std::vector<int>& sites);
 /// One site by itself, with a box of `cores` beside its radio, and nothing lost.
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run);
