@@ -107,7 +107,8 @@ Attendant::Attendant(const Process& process)
   });
 }
 
-void Attendant::publish_keys() const {
+void Attendant::publish_keys() {
+  key_log_.note(process_.keys.reports(), timebase_.now());
   if (monitor_.metrics() != nullptr) monitor_.metrics()->set_keys(process_.keys.reports());
 }
 
@@ -389,6 +390,7 @@ void Attendant::save_facts(bool stopped) {
   facts.running = !stopped;
   for (const NodeId node : facts.nodes) facts.last_acts.push_back(memory.ring(node).last_act());
   facts.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  facts.keys = key_log_.all();
   facts.heard = process_.senders.heard();
   facts.correction = process_.senders.correction();
   facts.counters = counters();

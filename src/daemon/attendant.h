@@ -7,6 +7,7 @@
 #include "daemon/joined.h"
 #include "daemon/later_start.h"
 #include "daemon/map_following.h"
+#include "daemon/process_facts.h"
 #include "daemon/state_file.h"
 #include "daemon/withdrawal_keeper.h"
 #include "live/name_watch.h"
@@ -74,7 +75,7 @@ class Attendant {
   void welcome(const membership::PoolMap& pool_map);
   void publish_spares(const membership::PoolMap& pool_map) const;
   void publish_configuration() const;
-  void publish_keys() const;
+  void publish_keys();
   void tell_of_start();
   void look_for_names();
   void learn_dealing();
@@ -89,6 +90,7 @@ class Attendant {
   Process process_;
   ConfigurationKeeper keeper_{process_.options.folder, process_.nodes.front().kind()};
   live::Timebase timebase_;
+  KeyLog key_log_;
   Nanos started_;
   std::atomic<Nanos> stop_asked_ = kNever;
   std::atomic<bool> has_lost_card_ = false;

@@ -28,11 +28,27 @@ namespace ranpool::daemon {
 
 namespace fs = std::filesystem;
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeysTaken, node, t, version, revoked)
 // With defaults, for the files of earlier versions.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessFacts, epoch, time_scale, nodes, life, without_state,
                                                 started, stop_asked, written, running, last_acts, cpu_s,
                                                 counters, heard, correction, blocks_created, blocks_acked,
-                                                blocks_delivered, fronthaul)
+                                                blocks_delivered, fronthaul, keys)
+
+void KeyLog::note(const std::vector<ops::KeyReport>& reports, Nanos now) {
+  const std::scoped_lock lock(mutex_);
+  for (const ops::KeyReport& report : reports) {
+    const ops::KeyFile& file = report.file;
+    const auto [last, is_first] = versions_.try_emplace(report.node, file.version);
+    if (is_first || std::exchange(last->second, file.version) != file.version)
+      taken_.push_back({report.node, now, file.version, file.revoked});
+  }
+}
+
+std::vector<KeysTaken> KeyLog::all() const {
+  const std::scoped_lock lock(mutex_);
+  return taken_;
+}
 
 void forget_old_facts(const fs::path& folder, NodeId node) {
   constexpr std::size_t kLivesKept = 500;

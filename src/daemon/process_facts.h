@@ -2,9 +2,11 @@
 
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "live/senders.h"
+#include "ops/key_report.h"
 
 namespace ranpool {
 
@@ -17,6 +19,27 @@ void from_json(const nlohmann::json& json, NodeId& id);
 namespace ranpool::daemon {
 
 inline constexpr const char* kFactsFolder = "facts";
+
+/// A node began to use a file of keys. It has nothing secret.
+struct KeysTaken {
+  NodeId node;
+  Nanos t = 0;
+  std::int64_t version = 0;
+  std::map<int, int> revoked;  ///< as in the file
+};
+
+/// For any threads.
+class KeyLog {
+ public:
+  /// Keeps those that are news.
+  void note(const std::vector<ops::KeyReport>& reports, Nanos now);
+  std::vector<KeysTaken> all() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<KeysTaken> taken_;
+  std::map<NodeId, std::int64_t> versions_;
+};
 
 /// What one life of a process that was started by hand knows of the run. Times are on its own clock.
 struct ProcessFacts {  // NOLINT(bugprone-exception-escape): the JSON library allocates in its destructor
@@ -34,6 +57,7 @@ struct ProcessFacts {  // NOLINT(bugprone-exception-escape): the JSON library al
   std::map<std::string, std::int64_t> counters;  ///< summed over its nodes, in this life; no gauges
   std::vector<live::Senders::Heard> heard;
   live::Senders::Correction correction;
+  std::vector<KeysTaken> keys;
   /// Over all lives.
   std::uint64_t blocks_created = 0;
   std::uint64_t blocks_acked = 0;

@@ -1,8 +1,11 @@
 """`gather` and `check` judge a pool that was started by hand by what happened to it (P103, P110, P116)."""
 
+import re
 import time
+from pathlib import Path
 
 from harness import TIME_SCALE, FaultTest, HarnessError, Pool, edit, ranpool
+from harness.keys import copy_to, hand_out, keys
 from harness.system import Word
 from harness.tools import BROKEN, REFUSED, Json, read_json
 
@@ -48,6 +51,33 @@ class GatheredVerdicts(FaultTest):
         serve(pool)
         status, report = verdict(pool)
         self.assertEqual((status, report["lateness_excused"]), (BROKEN, False))
+
+    def test_revoked_site_is_cut_off_until_it_has_its_new_key(self) -> None:
+        load: dict[str, Word] = {"traffic.uplink_load": 0.1, "traffic.small_share": 1}
+        pool = self.use(Pool(one_host=True, rig=("site", "upper"), settings=load))
+        for node in pool.nodes:
+            node.keys = node.host.disk / f"keys-{node.name}"
+            node.keys.mkdir()
+        copy_to(*pool.nodes)
+        pool.start()
+        serve(pool)
+        keys(pool, "revoke", "site-0")
+        times = [air_time(pool)]
+        hand_out(pool, *pool.servers, pool.upper)
+        times.append(air_time(pool))
+        missed = pool.site.metric("missed_total")
+        pool.until("20 attempts are missed", lambda: pool.site.metric("missed_total") > missed + 20)
+        times.append(air_time(pool))
+        hand_out(pool, *pool.nodes)
+        times.append(air_time(pool))
+        serve(pool)
+        self.assertNotEqual(verdict(pool)[0], REFUSED)
+        # A busy host makes other slots late, so the excuse is judged here, and not the verdict.
+        cuts = [line for line in Path("run/scenario.yaml").read_text().splitlines() if "partition" in line]
+        self.assertEqual(len(cuts), len(pool.servers))
+        for cut in cuts:
+            start, length = (float(re.findall(rf"{key}: ([\d.e-]+)", cut)[0]) for key in ("at_s", "for_s"))
+            self.assertTrue(times[0] <= start <= times[1] and times[2] <= start + length <= times[3], (cut, times))
 
     def test_short_life_raises_no_alarm(self) -> None:
         pool = self.start()

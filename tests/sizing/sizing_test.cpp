@@ -156,7 +156,7 @@ TEST(Sizing, SaysWhatNoSizeMends) {
 }
 
 TEST(Sizing, EachSiteGetsABoxForItsOwnLoad) {
-  Runs runs({}, 2);
+  Runs runs(Runs::Player(), 2);
   EXPECT_THAT(size_boxes(runs, 4, 8,
                          [](int site, int cores, int) { return Trial{cores > site * site * site * site}; }),
               testing::ElementsAre(1, 2, testing::AllOf(testing::Ge(17), testing::Le(19)), 0));

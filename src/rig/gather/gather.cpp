@@ -10,6 +10,7 @@
 #include "daemon/applied.h"
 #include "rig/gather/clock_offsets.h"
 #include "rig/gather/history_pieces.h"
+#include "rig/gather/revocations.h"
 
 namespace ranpool::rig {
 namespace {
@@ -345,6 +346,7 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
     told = with_told.events;
     scenario.events.insert(scenario.events.end(), told.begin(), told.end());
   }
+  std::ranges::copy(cuts_by_revocation(scenario, processes), std::back_inserter(scenario.events));
   for (const history::Stream& stream : streams) stream.require_whole();
   for (const NodeId node : never_started(scenario.settings, processes, streams))
     history::PieceWriter(run_dir, node).append({});

@@ -2,6 +2,7 @@
 #include "rig/check/histogram.h"
 #include "rig/check/sorted_history.h"
 #include "rig/check/story.h"
+#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -169,6 +170,15 @@ TEST(Downlink, ThatAnOutsideApplicationWasNeverAskedForIsBlankAsOftenAsItHadData
   EXPECT_EQ(report.json["downlink"]["unsubmitted"], 250);
   EXPECT_EQ(report.json["downlink"]["blank_share"], 0.5);
   EXPECT_FALSE(report.held);
+}
+
+TEST(Downlink, OfAnOutsideApplicationThatDiedBeforeItsFirstBlockIsNotHeld) {
+  const test::OpenBug bug("V761");
+  Story story;
+  story.upper().record(history::Asked{0});
+  story.node(NodeId::site(0)).set_last_act(slot_start(2000));
+  story.node(NodeId::site(1)).set_last_act(slot_start(2000));
+  EXPECT_FALSE(story.check().held);
 }
 
 TEST(OnTime, ALateRigCannotHideMuch) {

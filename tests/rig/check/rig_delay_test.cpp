@@ -2,6 +2,7 @@
 // submitted at -2000, its plan leaves at -1500, its samples by 500, and its deadline is at 2000.
 
 #include "rig/check/story.h"
+#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -61,6 +62,15 @@ TEST(RigDelay, ALatePlanExcusesOnlyAnAttemptThatHadNoGrant) {
   EXPECT_FALSE(is_rig_late(ungranted, {{-1400, -500}})) << "the plan had left";
   EXPECT_FALSE(is_rig_late(ungranted, {{100, 1900}}, {{100, 1900}})) << "it was already lost";
   EXPECT_FALSE(is_rig_late(sent_at(200), {{-1500, -500}}, {{-1500, -500}}));
+}
+
+TEST(RigDelay, OfTheSwitchExcusesNoSiteWhosePacketsPassedMeanwhile) {
+  const test::OpenBug bug("V760");
+  Story story;
+  story.record(sent_at(200));
+  story.good_block(kSlot, 1, 0);
+  record(story, NodeId::the_switch(), {{100, 1900}});
+  EXPECT_EQ(story.check().json["uplink"]["slots_rig_late"], 0);
 }
 
 TEST(RigDelay, SamplesMustBeLateByMoreThanThePoolCanSpare) {

@@ -4,6 +4,7 @@
 
 #include "protocol/placement.h"
 #include "rig/sim/simulator.h"
+#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -81,6 +82,13 @@ TEST_F(SickServer, ThatStallsInStepWithTheEchoesIsNamedBySomeSiteAndMakesNoneLat
   expect_named_by_its_sites(NodeId::server(2));
   EXPECT_EQ(at_sites(Counter::sick_server), 3 * at_sites(Counter::servers_found_sick));
   EXPECT_EQ(at_sites(Counter::missed), 0);
+}
+
+TEST_F(SickServer, ThatLosesPacketsOnlyToOtherServersIsNamed) {
+  const test::OpenBug bug("H762");
+  start("{at_s: 0.05, do: impair, nodes: [server-2], links: pool, loss: 0.2}");
+  pool->run_until(millis(150));
+  EXPECT_GT(at_sites(Counter::servers_found_sick), 0);
 }
 
 TEST_F(SickServer, IsNotOneThatStalledOnce) {
