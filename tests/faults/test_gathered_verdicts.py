@@ -77,7 +77,9 @@ class GatheredVerdicts(FaultTest):
         self.assertEqual(len(cuts), len(pool.servers))
         for cut in cuts:
             start, length = (float(re.findall(rf"{key}: ([\d.e-]+)", cut)[0]) for key in ("at_s", "for_s"))
-            self.assertTrue(times[0] <= start <= times[1] and times[2] <= start + length <= times[3], (cut, times))
+            self.assertTrue(
+                times[0] <= start <= times[1] and times[2] <= start + length <= times[3], (cut, times)
+            )
 
     def test_short_life_raises_no_alarm(self) -> None:
         pool = self.start()

@@ -16,8 +16,12 @@ def table(name: str, header: str, rows: Iterable[str]) -> None:
 
 
 class SizeDay(FaultTest):
-    def assert_holds_at(self, then: int, columns: str, cells: list[Cell], load: Callable[[str, int], str]) -> None:
-        table("cells.csv", f"site,cell,{columns},{LOADS}", (f"{s},{c},{k},{load(s, then)}" for s, c, k in cells))
+    def assert_holds_at(
+        self, then: int, columns: str, cells: list[Cell], load: Callable[[str, int], str]
+    ) -> None:
+        table(
+            "cells.csv", f"site,cell,{columns},{LOADS}", (f"{s},{c},{k},{load(s, then)}" for s, c, k in cells)
+        )
         hours = (f"{site},{cell},{hour},{load(site, hour)}" for site, cell, _ in cells for hour in range(24))
         table("hours.csv", f"site,cell,hour,{LOADS}", hours)
         ran, _ = size(write("net.yaml", AMPLE), "--hours", "hours.csv", "--runs", 3, "--seconds", 0.15)
@@ -38,9 +42,13 @@ class SizeDay(FaultTest):
         def load(site: str, hour: int) -> str:
             return {("O", 10): "19%,26%", ("A", 21): "45%,60%"}.get((site[0], hour), "1%,2%")
 
-        cells = [(f"Office {n}", cell) for n in range(8) for cell in "ABC"] + [("Arena", c) for c in "ABCDEFGHI"]
+        cells = [(f"Office {n}", cell) for n in range(8) for cell in "ABC"] + [
+            ("Arena", c) for c in "ABCDEFGHI"
+        ]
         table("cells.csv", "site,cell,antennas,ul_layers,dl_layers", (f"{s},{c},4,2,4" for s, c in cells))
-        table("hours.csv", f"site,hour,{LOADS}", (f"{s},{h},{load(s, h)}" for s, _ in cells for h in range(24)))
+        table(
+            "hours.csv", f"site,hour,{LOADS}", (f"{s},{h},{load(s, h)}" for s, _ in cells for h in range(24))
+        )
         ran, _ = size(write("net.yaml", AMPLE), "--hours", "hours.csv", "--runs", 2, "--seconds", 0.2)
         self.assertIn("One site is a limit: Arena", ran.output)
 
@@ -63,7 +71,9 @@ class SizeDay(FaultTest):
 
     def test_size_reads_a_long_table_of_hours(self) -> None:
         table("cells.csv", "site,bandwidth_mhz", ["Harbour,10"])
-        table("hours.csv", f"site,hour,{LOADS}", (f"Harbour,{row % 24},5\u00a0%,10%" for row in range(300_000)))
+        table(
+            "hours.csv", f"site,hour,{LOADS}", (f"Harbour,{row % 24},5\u00a0%,10%" for row in range(300_000))
+        )
         ran, _ = size(write("net.yaml", AMPLE), "--hours", "hours.csv", "--quick", "--seconds", 0.1)
         self.assertEqual(ran.status, 0)
 
@@ -71,10 +81,24 @@ class SizeDay(FaultTest):
         def uppers(load_in_the_sheet: str, *options: str) -> int:
             rows = (f"S{site},{cell},100,4,2,4,{load_in_the_sheet}" for site in range(8) for cell in "ABC")
             table("cells.csv", f"site,cell,bandwidth_mhz,antennas,ul_layers,dl_layers,{LOADS}", rows)
-            size(write("net.yaml", AMPLE), "--hours", "hours.csv", "--quick", "--runs", 2, "--seconds", 0.1, *options)
+            size(
+                write("net.yaml", AMPLE),
+                "--hours",
+                "hours.csv",
+                "--quick",
+                "--runs",
+                2,
+                "--seconds",
+                0.1,
+                *options,
+            )
             return int(re.findall(r"uppers: (\d+)", ranpool("scenario", "size/sized.yaml").output)[0])
 
-        table("hours.csv", f"site,hour,{LOADS}", (f"S{s},{hour},15%,60%" for s in range(8) for hour in range(24)))
+        table(
+            "hours.csv",
+            f"site,hour,{LOADS}",
+            (f"S{s},{hour},15%,60%" for s in range(8) for hour in range(24)),
+        )
         needed = uppers("15%,60%")
         self.assertGreater(needed, 1)
         self.assertEqual(uppers("1%,1%"), needed)
@@ -88,7 +112,9 @@ class SizeDay(FaultTest):
         self.assertIn("first tries failed", answer["confidence"]["failure"])
 
     def test_size_gives_a_box_its_sites_rows_of_the_trace(self) -> None:
-        rows = (f"{slot},1,{carrier},{slot % 16},230,20,2" for slot in range(360, 400) for carrier in range(3))
+        rows = (
+            f"{slot},1,{carrier},{slot % 16},230,20,2" for slot in range(360, 400) for carrier in range(3)
+        )
         table("trace.csv", "slot,site,carrier,user,prbs,mcs,layers", ["10,0,0,0,4,5,1", *rows])
         network = "duration_s: 0.21\nsites: 2\ncarriers_per_site: 3\ncarrier: {antennas: 2, ul_layers: 2}\n"
         network += "traffic: {trace: trace.csv}\nfronthaul: {site_gbps: 100}\n"
