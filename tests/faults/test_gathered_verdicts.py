@@ -5,7 +5,8 @@ import time
 from pathlib import Path
 
 from harness import TIME_SCALE, FaultTest, HarnessError, Pool, edit, ranpool
-from harness.keys import copy_to, hand_out, keys
+from harness.keys import copy_to, keys
+from harness.node import Node
 from harness.system import Word
 from harness.tools import BROKEN, REFUSED, Json, read_json
 
@@ -18,6 +19,12 @@ def serve(pool: Pool) -> None:
     pool.until("the site answers", pool.site.metrics)
     acked = pool.site.metric("acked_total")
     pool.until("50 ACKs", lambda: pool.site.metric("acked_total") >= acked + 50)
+
+
+def hand_out(pool: Pool, *nodes: Node) -> None:
+    """By their metrics, since `keys status` would run outside their one host."""
+    copy_to(*nodes)
+    pool.until("they have the keys", lambda: all(node.metric("key_version") == 1 for node in nodes))
 
 
 def verdict(pool: Pool, *options: Word) -> tuple[int, Json]:
