@@ -13,3 +13,5 @@
 **Test.** `faults.size_holds_the_hour_of_the_tdd_carriers` and `faults.size_sees_one_sites_own_peak_hour`.
 
 **Cost.** Up to 16 more runs for each easy hour, the final runs for each that is near the limits, and a search for each that fails.
+
+**Tried.** A cheaper form of the first test, with three final runs of 0.15 s, failed. The search found the TDD hour, but its 38.7 Gbit/s refused 0.21% in a longer run. So few runs miss the rare bursts, and the test keeps its first form, with four runs of 0.3 s.

@@ -24,7 +24,7 @@ class SizeDay(FaultTest):
         )
         hours = (f"{site},{cell},{hour},{load(site, hour)}" for site, cell, _ in cells for hour in range(24))
         table("hours.csv", f"site,cell,hour,{LOADS}", hours)
-        ran, _ = size(write("net.yaml", AMPLE), "--hours", "hours.csv", "--runs", 3, "--seconds", 0.15)
+        ran, _ = size(write("net.yaml", AMPLE), "--hours", "hours.csv", "--runs", 4, "--seconds", 0.3)
         self.assertEqual(ran.status, 0)
         report = simulate("size/sized.yaml", "cells=cells.csv", "duration_s=0.5", "simulation.phy=modelled")
         self.assertLessEqual(report["uplink"]["refused_prb_share"], 0.001)
