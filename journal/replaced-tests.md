@@ -295,3 +295,29 @@ A second model read these, up to 4276b762. It planted no faults to try them, and
 | The month's work (7027071c) | **CI covers less** than when the test was new: the months with a crash, or with etcd down, in each step are played only for a release |
 | The search draws 14 kinds of change, not 10 | As strict: the count is still exact |
 | `release_port`, the stage and the fault tests' programs | They follow changed interfaces, with the same assertions |
+
+## The changes since a035330f
+
+A model that wrote none of them read these, up to 45da1610. It planted no faults, and ran only what it tightened.
+
+| test | verdict |
+| --- | --- |
+| `old_state_*`, `whole_host_*`, `backup_from_a_planned_stop_*` | Stricter on loss, since each lost block must be named. **They had become looser on order:** any block could come late, where none could. Five again allow none. Two allow it only for blocks from before the restore, which is open as [W847](bugs/W847-old-states-blocks-come-late.md) |
+| The witness's five excuses are gone, and it judges pages by site | Stricter |
+| The witness after an `accept` | **It excused too much:** any block acknowledged before the `accept`, even one that a later restore lost. Now only those that were missing at that moment. One that was still on its way counts among them |
+| The witness's exception for an ACK after an adopted ledger | The check is new, so nothing is looser. But the exception is an excuse for [W843](bugs/W843-adopted-ledger-serves-an-ended-user.md), and any site's adoption met it. Now only that site's does. With both changes, none of 3,000 `ledger` schedules from seed 79000000 failed |
+| The `ledger` search begins a quarter of its schedules with an operator's story | It covers more. Those seeds draw other schedules than before, so their passing proves no fix |
+| `AllHosts.GetThePoolsTimeFromAnyOneNodeAfterALeapSecond` | **Looser by 1.3 s in one case, with cause:** it demanded that one site moves the pool, which is S551. A new test holds the other sites to the old time, in another scenario |
+| `OneSitesWord.GivesNoStartingServerAFarTime` | **Looser:** its last step is marked. The test was right and its fix was undone, which S569 says |
+| `RemovedWhileItRuns.*`, now `Warrants.*` | The old ones demanded ACKs for a removed site. Stricter, and the third copy is still asked for |
+| `AFreshRunWaitsUntilTheStoreHasItsTurn`, `site_reboots_while_the_store_is_away` | The old ones demanded L405. As strict: no service before the store is back, and service after |
+| `Rolls.ASiteThatIsAddedAgainServesWhileItsOrphansWait` | The old one demanded L407. The assertions are the same |
+| `Repeats.OfOneFailureToDecode...` | As strict for a block that the upper node wants. It does not try repeats against the new `Secure` |
+| `Alarm.NorDoThoseThatOnlyTheServersTellOf...`, deleted, and `NorDoDrainsWhileASiteIsOff...` | **They cover less, with cause:** the guess that they demanded hid losses (L409). Three new tests demand a page there, and W412 is the needless page that is left |
+| `Silence.RestartsInTurn...`, `servers_restart_in_turn_*`, `spool_cannot_be_read_at_one_start` | Stricter: no page, and no late block |
+| `sites_are_added_to_an_emptied_store_one_at_a_time` | **Looser, with cause:** a page is due after a second. It allows any alarm that clears, and still no loss, late block or unsettled end |
+| `UpgradeOfSpools.EveryBlockIsDelivered` | The old status of 0 was V462. As strict: it compares the same blocks, and allows one kind of alarm |
+| `each_server_comes_back_at_another_address` | The old one raced with a lookup. It waits for the same line |
+| `ScrapesARunAndAgreesWithItsReport` | As strict. Another test asserts the new metric that it leaves out |
+| `AnyShape.UciIsTakenOutWhereverItLies`, `CatchingUp.*`, `TurnsTest.AThreadGrants...`, `Senders.*`, the tests of health, runs and logs, the log's fuzzer, the stage and the played pool | They follow changed interfaces, and are as strict |
+| The new marked tests of W415 and V713 | Any failure meets their marks, where H54's names its symptom. So another bug could hide behind them |

@@ -48,3 +48,6 @@ The receiver's mean time for a block was measured once, on a shared host. At QPS
 **Ties.** If all of a word's ones lie in one stretch, and none is at a column's edge, the block with one UCI and its shift with another make the same samples. A receiver that passes the one passes the other wrongly. This one passes neither. Another redundancy version spreads the parity over all planes, and settles it. A MAC that repeats version 0 gets failures until it gives the block up.
 
 **No wrong block at all.** For blocks A and B, the noise that turns A's samples into B's has a chance above zero in any Gaussian channel. The receiver sees only the sum. So if it ever passes B, it sometimes passes B where A was sent, and only a receiver that passes nothing is never wrong. A longer check lowers that chance, but a standard phone sends 16 or 24 bits. [Standard blocks](standard-blocks.md) has the rate in white noise.
+
+**Verdict of a second model: both hold.** A tie is refused, which is the safe answer. Against noise no wait or refusal helps, short of passing nothing, since any finite number of transmissions can be turned in the same way.
+That excuses only noise. [W612](bugs/W612-uci-of-zeros-fills-a-block.md) needs none, and refusing blocks of zeros would end it, so it rightly stays open. That no shifted block passes is measured, and not proved.

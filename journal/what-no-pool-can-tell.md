@@ -4,9 +4,13 @@
 
 Two of them rest on a premise, **service**: a site and two failure domains go on acknowledging blocks while the upper nodes and the map's store are away. A lease from the store would end both exceptions. It would also make each outage of the store an outage of every cell.
 
+A second model, which wrote none of the code, gave the verdicts. Its rule was that waiting or refusing is a fair price, so it does not grant **service**.
+
 ## Storage that returns an entry without its block
 
 In one history the application keeps a block. In the other it loses the block and keeps its entry. The pool reads only entries, which are the same in both.
+
+**Verdict: holds.** Storage that confirms a write and loses a part of it has lied, and no wait would show that.
 
 ## A site that was given up, with two servers that cannot learn it
 
@@ -16,11 +20,15 @@ Then all three are destroyed. In C they were destroyed when the cut began, and a
 
 If they are reconnected first, their blocks come as recovered, even after a settled end: in C that end was right. A store that has gone back, and a replaced upper node that cannot reach the store, tell the servers what they would tell them in A, so they count as a cut.
 
+**Verdict: fails.** The three could refuse in both A and B, by the lease that is named above. This is open as [L840](bugs/L840-given-up-site-is-served-beyond-a-cut.md) and [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
+
 ## A second host of a server that nobody who is left has heard
 
 In history A a site and server 1 lose power and their disks, while server 0 runs on and holds nothing. No block is lost, and one domain's failure must not page. In B a second host with server 0's name and key acknowledged a block with server 1, and is destroyed with them. It never wrote a folder of its own to the store, as when it runs from a copy of the first one's disk. Server 0, the store and the upper node receive the same in both.
 
 The site could refuse every boot that the ledger has not recorded. But to the site, B is a restart of server 0 while the upper node is away, and service needs that ACK.
+
+**Verdict: fails.** Its last paragraph names a refusal that rules B out. This is open as [L841](bugs/L841-unheard-twin-of-a-server.md).
 
 ## A site's host goes back with its memory
 
@@ -28,14 +36,22 @@ In history A a site's virtual machine is paused, both holders lose their disks, 
 
 State that is put back as files is [told apart](bugs/L406-old-state-serves-at-once.md).
 
+**Verdict: fails.** The histories are alike, but they need no different answers. Two domains have failed in A, and a pool that cannot know may page. It could also refuse B's ACKs while the upper node is away. This is open as [L842](bugs/L842-snapshot-of-a-sites-memory.md).
+
 ## An end whose ledger was given up
 
 The pool goes on from a backup, or from an empty ledger. In history A the ledger that was given up had ended a user, and its site had not yet been told. In B it had not ended that user. The new ledger and the site are the same in both, and in B the user rightly goes on. So it does in A. If the operator later adopts the first ledger again, that gets blocks after its end, and `RanpoolLedgerBehind` pages.
+
+**Verdict: fails.** The pool knows of the `adopt` in both, and could end the user in both. This is open as [W843](bugs/W843-adopted-ledger-serves-an-ended-user.md).
 
 ## Every disk and the store are lost
 
 If the sites' memory goes too, every bit equals that of a pool which has not yet started, and a first start must not page.
 
+**Verdict: fails.** No pool can tell the two apart, but it could refuse both until the operator says that it is new. This is open as [L844](bugs/L844-a-wiped-pool-starts-as-a-new-one.md).
+
 ## A blackout of every host
 
 This one pages, so only the loss needs a reason. An ACK is due 2 ms after its slot. No bound holds for a disk's sync, and the product promises that nothing waits for a disk. So at its ACK a block may be only in memory, and a blackout at that instant leaves no copy.
+
+**Verdict: fails.** This is a reason for a design, and no proof: a pool could NACK what is not yet on disk. Promise 2 is kept. The loss is open as [L845](bugs/L845-blackout-loses-the-last-blocks.md).

@@ -185,10 +185,11 @@ void Estate::operate() {
 
 void Estate::adopt(NodeId upper) {
   ++adoptions_;
-  record_.adopted = now();
   map_.edit_turns([&](membership::TurnBook& book) {
     for (auto& [site, turn] : book.turns) {
-      if (book.concerns(site, upper.index(), scenario_.settings)) turn.adopt(upper.index(), adoptions_);
+      if (!book.concerns(site, upper.index(), scenario_.settings)) continue;
+      turn.adopt(upper.index(), adoptions_);
+      record_.adopted[site] = now();
     }
   });
 }
@@ -201,7 +202,11 @@ void Estate::give_word(const Event& event) {
         turn.adopt(book.upper_of(site, scenario_.settings), ++adoptions_);
       } else if (turn.pages != node::PageNames{}) {
         turn.accept();
-        record_.accepted[site] = now();
+        const auto& kept = host(NodeId::upper(scenario_.settings.upper_of_site(site))).storage()->blocks;
+        for (const auto& [block, ack] : record_.acked) {
+          if (scenario_.settings.site_of_user(block.user) == site && !kept.contains(block))
+            record_.accepted.insert(block);
+        }
       }
     }
   });

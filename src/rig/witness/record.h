@@ -48,15 +48,15 @@ struct Record {
   std::multimap<Name, Ack> acked;
   std::set<Name> synced;  ///< by any application, even if it was restored since
   std::set<std::tuple<RunId, UserId, Seq>> confirmed;
-  std::map<Boot, RunId> runs;     ///< of each start of a site, by its latest plan
-  std::vector<Nanos> last_ack;    ///< by site
-  std::map<int, Nanos> accepted;  ///< by site: when the operator last saw a page, and accepted it
-  std::set<int> with_gaps;        ///< the sites
+  std::map<Boot, RunId> runs;   ///< of each start of a site, by its latest plan
+  std::vector<Nanos> last_ack;  ///< by site
+  std::set<Name> accepted;      ///< acknowledged and missing when the operator accepted their site's page
+  std::set<int> with_gaps;      ///< the sites
   bool has_traffic = true;
 
   std::set<Name> late;
   std::map<Name, Nanos> after_settled_end;  ///< with the time of that end
-  Nanos adopted = kLongAgo;  ///< when the operator last went on from a ledger that was not the latest
+  std::map<int, Nanos> adopted;  ///< by site: when it last went on from a ledger that was not the latest
   std::set<Name> repeated;
   std::uint64_t in_doubt = 0;
   std::vector<Breach> breaches;

@@ -130,8 +130,7 @@ class Judge {
     std::vector<Name> blocks;
     for (const auto& [block, ack] : record_.acked) {
       const int site = settings_.site_of_user(block.user);
-      const bool was_paged = record_.accepted.contains(site) && ack.at < record_.accepted.at(site);
-      if (!is_paged[site] && !was_paged && is_missing(block)) blocks.push_back(block);
+      if (!is_paged[site] && !record_.accepted.contains(block) && is_missing(block)) blocks.push_back(block);
     }
     return blocks;
   }
@@ -147,8 +146,10 @@ class Judge {
     for (const auto& [block, ended] : record_.after_settled_end) {
       const auto ack = record_.acked.find(block);
       if (ack == record_.acked.end()) continue;
-      // Another ledger, which lacks the end, has had the site meanwhile and may have served that user again.
-      const bool was_given_up = ack->second.at > ended && record_.adopted > ended;
+      // Open bug W843: a ledger that lacks the end has had the site meanwhile, and served that user again.
+      const auto adopted = record_.adopted.find(settings_.site_of_user(block.user));
+      const bool was_given_up =
+          ack->second.at > ended && adopted != record_.adopted.end() && adopted->second > ended;
       if (!was_given_up) record_.breach("handed over a block after a settled end", block);
     }
     Nanos cut = 0;

@@ -1,0 +1,98 @@
+"""Exceptions of the manual that a pool could avoid by waiting, refusing or raising the alarm."""
+
+import mmap
+from pathlib import Path
+
+from harness import FaultTest, Pool, now, open_bug
+from harness.host import overwrite
+
+
+def expect_no_silent_loss(pool: Pool) -> None:
+    pool.serve()
+    # A doubt pages after a second.
+    pool.allow(1.1, pool.alarms)
+    pool.expect("all comes, or it pages", lambda: not pool.ledger().missing() or pool.alarms())
+
+
+class UnprovenExceptions(FaultTest):
+    @open_bug("L840")
+    def test_removed_site_runs_on_with_two_removed_servers(self) -> None:
+        pool = self.serving(Pool(servers=4, sites=2, etcd=True))
+        side = [pool.site, *pool.servers[:2]]
+        pool.cut(side, [node for node in pool.nodes if node not in side])
+        pool.cut_from_etcd(*side)
+        pool.command("remove", *side, "--force")
+        pool.until("its users end", lambda: pool.upper.count("end"))
+        self.assertFalse(pool.allow_service(0.4, 1, pool.site), "an ended user got an ACK")
+
+    @open_bug("L842")
+    def test_site_is_put_back_with_its_memory(self) -> None:
+        pool = self.serving(Pool(settings={"history.mb": "off"}))
+        assert pool.site.process
+        pool.power_off(pool.upper)
+        mapped = Path(f"/proc/{pool.site.process.pid}/maps").read_text().split()
+        (path,) = (Path(word) for word in mapped if word.endswith(".age"))
+        # Like a snapshot, a mapping leaves the file's times alone.
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as age:
+            pool.pause(pool.site)
+            old_age, old = age[:], {state: state.read_bytes() for state in pool.site.host.memory.iterdir()}
+            pool.resume(pool.site)
+            pool.allow_service(1)
+            pool.kill(pool.site)
+            age[:] = old_age
+        pool.destroy(*pool.servers)
+        for state, content in old.items():
+            overwrite(state, content)
+        pool.start()
+        expect_no_silent_loss(pool)
+
+    @open_bug("L844")
+    def test_all_disks_are_lost_together_with_the_store(self) -> None:
+        pool = self.serving(Pool())
+        pool.leave_blocks_waiting()
+        pool.destroy(*pool.nodes)
+        pool.upper.may_exit = True
+        pool.site.turn(load=0.3)
+        pool.start()
+        if pool.allow_service(1):
+            pool.expect("the loss raises an alarm", pool.alarms)
+
+    @open_bug("L845")
+    def test_blackout_of_every_host_loses_nothing(self) -> None:
+        pool = self.serving(Pool())
+        pool.power_off(pool.upper)
+        pool.allow_service(1)
+        pool.power_off(*pool.nodes)
+        pool.start()
+        pool.judge(may_alarm=True)
+
+    @open_bug("W846")
+    def test_paused_machine_is_told_nothing_and_airs_at_most_one_slot(self) -> None:
+        pool = self.serving(Pool())
+        site, frozen = pool.site, 0.0
+        for _ in range(5):
+            pool.pause(site)
+            began = now()
+            heal = pool.cut([site], [*pool.servers, pool.upper])
+            pool.allow(0.1)
+            frozen += now() - began
+            site.host.set_clock(-frozen, frozen)
+            before = site.count("air")
+            pool.resume(site)
+            pool.allow(0.02)
+            stale = {air.slot for air in site.records("air")[before:]}
+            # One may have been under way at the pause.
+            self.assertLessEqual(len(stale), 1, stale)
+            heal()
+            pool.serve()
+
+    @open_bug("L848")
+    def test_adopt_for_a_backup_admits_no_empty_mount(self) -> None:
+        pool = self.serving(Pool())
+        upper, backup = pool.upper, pool.upper.ledgers.read_bytes()
+        pool.serve()
+        pool.stop(upper)
+        upper.ledgers.write_bytes(backup)
+        pool.command("adopt", on=upper, check=False)
+        upper.ledgers.unlink()
+        self.assertTrue(pool.start_adopting(), "it serves from an empty ledger")
