@@ -321,3 +321,4 @@ A model that wrote none of them read these, up to 45da1610. It planted no faults
 | `ScrapesARunAndAgreesWithItsReport` | As strict. Another test asserts the new metric that it leaves out |
 | `AnyShape.UciIsTakenOutWhereverItLies`, `CatchingUp.*`, `TurnsTest.AThreadGrants...`, `Senders.*`, the tests of health, runs and logs, the log's fuzzer, the stage and the played pool | They follow changed interfaces, and are as strict |
 | The new marked tests of W415 and V713 | Any failure meets their marks, where H54's names its symptom. So another bug could hide behind them |
+| `size_holds_the_hour_of_the_tdd_carriers` | It is new, and was judged by its author's account alone. It failed with 0.21% refused when it was cut to 3 runs of 0.15 s, and got its first length back. So shorter trials can give a size that does not hold |
