@@ -31,4 +31,4 @@ Simulating `kestrel-x10.yaml` for 0.04 s on one thread takes 192 s and 18.5 GB, 
 
 In the runs at the host's usual speed, the receiver takes 11% to 14% longer for random blocks. [The check for shifted blocks](shifted-blocks.md) was expected to cost those nothing, so that was a wrong guess. The new guards cost nothing that shows outside the jobs. No fix was meant to shorten the jobs, and that fall is not traced, so it is not claimed as a gain.
 
-In both commits, `uplink/small/portable` and `uplink/edge/portable` stop with "a block did not decode".
+In both commits, `uplink/small/portable` and `uplink/edge/portable` stopped with "a block did not decode". The benchmark recorded its blocks on one instruction set, and demanded the same passes of another. It now records them on each.

@@ -36,7 +36,8 @@ struct Recorded {
 
 const std::vector<Recorded>& recorded(const Mix& mix) {
   static std::map<std::string, std::vector<Recorded>> mixes;
-  std::vector<Recorded>& blocks = mixes[mix.name];
+  // Targets round differently, so a block that only just passes on one may not on another.
+  std::vector<Recorded>& blocks = mixes[mix.name + nr::vector_target()];
   if (!blocks.empty()) return blocks;
   PhyLink link(mix.air);
   std::normal_distribution<double> fading;
