@@ -90,11 +90,12 @@ void PairChooser::on_decoding(NodeId server, bool passed) {
   if (candidate->failures < kMostFailures) return;
   candidate->failures = kMostFailures - kFailuresOnRetrial;
   candidate->failing_until = slot_ + kLongestRest;
-  // The channel may be to blame, so at most two are passed over, and never all.
+  // The channel may be to blame, so never all are passed over. One that is pardoned any sooner would outrank
+  // those that have not been tried.
   const auto is_failing = [&](const Candidate& any) { return slot_ < any.failing_until; };
-  if (std::ranges::count_if(candidates_, is_failing) <=
-      std::min<std::ptrdiff_t>(2, std::ssize(candidates_) - 1))
-    return;
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    if (answers(rank) && !is_failing(candidates_[rank])) return;
+  }
   Candidate& first = *std::ranges::min_element(candidates_, {}, [&](const Candidate& any) {
     return is_failing(any) ? any.failing_until : slot_at(kNever);
   });

@@ -260,6 +260,27 @@ TEST(Fade, SendsNoSiteBackToASickServer) {
   EXPECT_EQ(plans, 0);
 }
 
+// H820
+TEST(Failures, LeadASiteToTheOnlyServerThatDecodesAndItStaysThere) {
+  config::Deployment deployment = pool_for_a_du();
+  for (const int servers : {4, 8}) {
+    deployment.settings.servers = servers;
+    StagedDu du(deployment);
+    const NodeId sound = protocol::Placement(du.stage.settings).ranking(0).back();
+    NodeId owner;
+    du.stage.passes = [&](const fake::Packet& packet, NodeId /*to*/) {
+      for (const auto& plan : packet.entries<protocol::PlanHeader>()) owner = plan.pair.owner;
+      return true;
+    };
+    int slots_there = 0;
+    for (int slot = 0; slot < 3000 && slots_there < 600; ++slot, du.run_for(kSlotTime)) {
+      slots_there = owner == sound ? slots_there + 1 : 0;
+      du.send(du.grant(1, slot % 12), {.snr_db = owner == sound ? 30.0F : -10.0F});
+    }
+    EXPECT_EQ(slots_there, 600) << servers;
+  }
+}
+
 TEST(Samples, MayComeEarlyOrLateAndThoseThatNeverComeHoldUpNoOthers) {
   StagedDu du;
   const auto never = du.tell(du.grant(9));
