@@ -1,5 +1,6 @@
 // A site that was removed or replaced runs on.
 #include "custody/whole_pool.h"
+#include "support/open_bug.h"
 
 namespace ranpool::custody {
 namespace {
@@ -139,6 +140,33 @@ TEST_F(Warrants, AServerWhoseFolderIsRetiredIsNoWitness) {
   reboot_site();
   EXPECT_TRUE(pages());
   EXPECT_THAT(application.ends, UnorderedElementsAreArray(all_ends(0, false)));
+}
+
+TEST_F(Warrants, AUserThatAReturnedSiteReleasesLeavesNothingInDoubt) {
+  stage.kill(kSite);
+  for (const NodeId node : {kUpper, kOwner, kStandby, kThird})
+    show_map(node, {1, {{kOwner, {.is_drained = true}}}});
+  stage.host(kOwner).duty(kOwner).set_leaving(true);
+  stage.run_for(millis(150));
+  stage.start(kStandby);
+  stage.start(kThird);
+  stage.run_for(millis(100));
+  stage.start(kSite);
+  stage.run_for(millis(100));
+  send(1);
+
+  // The servers hold the next block, and the site never hears its ACK.
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Verdict::kType);
+  };
+  cell.add(slot_at(stage.now()) + 4, kUser, 2);
+  stage.run_for(millis(15));
+  ASSERT_EQ(cell.mark(kUser), 2);
+  cell.departed = {kUser};
+  stage.run_for(millis(1500));
+  const test::OpenBug open_bug("W821");
+  EXPECT_THAT(delivered(), ElementsAre(0, 1));
+  EXPECT_THAT(application.ends, ElementsAre(End{kUser, 0, true}));
 }
 
 }  // namespace
