@@ -28,7 +28,7 @@ A crashed site's next run must still serve while its upper node is away, so serv
 ## What it costs
 
 - A server that starts while both the store and a site's upper node are away does not serve that site.
-- A site that has drained or rebooted needs the store, as well as its upper node. So do the ends of its orphans.
+- A site that has drained, rebooted or stopped cleanly needs the store, as well as its upper node. So do the ends of its orphans.
 - A plan with blocks has one more message of 10 bytes and its header, once its site has rebooted or drained.
 - A seal and a removal each take a turn in the store. Each server reads the turns at its start and after each change of the map, and is told each site's warrant once in each boot.
 
