@@ -194,11 +194,18 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   return true;
 }
 
+bool SiteLink::speaks_for_all() const {
+  return alarm_.are_earlier_settled() || (has_age_ && alarm_.are_unsettled_its_forebears());
+}
+
+void SiteLink::on_stop() {
+  if (!speaks_for_all()) alarm_.on_stop(silence());
+}
+
 void SiteLink::on_echo(const RollEcho& echo) {
   // It closes a roll only once every ACK that its memory knows of is safe.
-  const bool speaks_for_all =
-      alarm_.are_earlier_settled() || (has_age_ && alarm_.are_unsettled_its_forebears());
-  if (roll_.on_echo(echo, speaks_for_all, outbox_) && !alarm_.are_earlier_settled()) alarm_.settle_earlier();
+  if (roll_.on_echo(echo, speaks_for_all(), outbox_) && !alarm_.are_earlier_settled())
+    alarm_.settle_earlier();
 }
 
 bool SiteLink::has_last_word(RunId origin) const {

@@ -48,7 +48,7 @@ class SiteLink {
   void grow() { ledger_.grow(); }
   void follow_store();
   void tick(std::int64_t& questions);
-  void on_stop() { alarm_.on_stop(silence()); }
+  void on_stop();
   /// As Places::prefetch.
   void prefetch(UserId user) const { places_.prefetch(user); }
 
@@ -65,6 +65,8 @@ class SiteLink {
   bool on_notice(const Reading& reading, const protocol::PairNotice& notice);
   void on_start(RunId run, const protocol::RunStart& start, protocol::PairNotice::Phase phase);
   void record(RunId run, Generation least, protocol::PairNotice::Phase phase);
+  /// Whether the present run's memory has every unsettled run's ACKs and third copies.
+  bool speaks_for_all() const;
   void on_echo(const protocol::RollEcho& echo);
   void on_seal();
   void on_stray(const protocol::CopyId& block);

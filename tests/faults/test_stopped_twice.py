@@ -1,11 +1,10 @@
 """Stopping a whole pool loses nothing, so it raises no alarm."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 from harness.growth import stop_all
 
 
 class StopTwice(FaultTest):
-    @open_bug("W510")
     def test_pool_is_stopped_twice(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.site.turn(fades=0.6, load=0.8)
