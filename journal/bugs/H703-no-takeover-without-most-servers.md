@@ -8,7 +8,7 @@
 
 **Cause.** A node was fit only while it heard most servers, so that the halves of a split pool would not take sites from each other for ever.
 
-**Fix.** A node is fit if it hears more than half as many servers as any other, which each server judges from the pulses. A split shows in the map's store, where a node that seems absent takes turns. One that lacks most servers then takes nothing for 35 s, or until it hears of that node. A holder takes a turn every 30 s, which renews that.
+**Fix.** A node is fit if it hears more than half as many servers as any other, which each server judges from the pulses. A split shows in the map's store, where a node that seems absent takes turns. One that lacks most servers then takes nothing for 35 s, or until it hears of that node. A holder that misses a server and an upper node takes a turn every 30 s, which renews that.
 
 **Test.** `Heirs.ADeadNodesSitesAreTakenThoughMostServersAreDown`. Two tests beside it show that splits move each site once.
 

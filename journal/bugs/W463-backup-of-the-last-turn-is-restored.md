@@ -6,12 +6,10 @@
 
 **How it showed.** A log was copied while its node ran, and put back later. The start was not refused, so the Receiver was taken back to that log's checkpoint with no `adopt`. As in 0.7.0, the alarm comes only afterwards, from what the servers and the site remember.
 
-**Cause.** The store tells ledgers apart only by their turn. 0.7.0 took one only at a start of the node or of a site, so a backup of any age could have the latest.
+**Cause.** The store tells ledgers apart only by their turn. A node takes one at an event, such as its own start or a site's, so a backup of any age can have the latest.
 
-**Fix.** Only in part. A node now takes a turn every 30 s, so any older backup is refused. That needs the store to have been in reach.
+**Fix.** None yet.
 
-**Test.** `upper.Runs.ABackupFromWithinOneRunIsStaleAfterHalfAMinute`. `faults.receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old` is marked.
+**Test.** `upper.Runs.ABackupFromWithinOneRunIsStaleAfterHalfAMinute` and `faults.receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old` are marked.
 
-**Cost.** A write to the store every 30 s for each upper node, or for each site that came to it at another time.
-
-**Tried.** On paper only. A turn for each sync would put the store on the uplink's path. Asking the servers before `resume` is left to try. A node would then have to talk to them before it serves, and its start would wait for them.
+**Tried.** A turn every 30 s refused older backups, but [filled etcd](H800-idle-pool-fills-etcd.md), and was undone. The rest is on paper only. A turn for each sync would put the store on the uplink's path. Asking the servers before `resume` is left to try. A node would then have to talk to them before it serves, and its start would wait for them.

@@ -1,7 +1,6 @@
 #include "upper/attendance.h"
 
 #include "protocol/tenure_messages.h"
-#include "upper/turn_taker.h"
 
 namespace ranpool::upper {
 namespace {
@@ -12,8 +11,9 @@ constexpr Slot kToStart = slot_at(millis(500));
 // A node that misses most servers cannot tell whether they are down, or the pool is split. If it is split,
 // the other side has taken this one's sites by then, which shows it.
 constexpr Slot kToShowASplit = slot_at(millis(100));
+constexpr Slot kBetweenTurns = slot_at(millis(30'000));
 // One that runs takes a turn meanwhile.
-constexpr Slot kApartFor = TurnTaker::kLongestTurn + slot_at(millis(5000));
+constexpr Slot kApartFor = kBetweenTurns + slot_at(millis(5000));
 
 }  // namespace
 
@@ -58,10 +58,12 @@ int Attendance::count_servers() {
   int answering = 0;
   int vouching = 0;
   hears_any_ = false;
+  hears_all_ = true;
   for (int server = 0; server < std::ssize(servers_); ++server) {
     const bool answers = boots_.now() - servers_[server].answered <= kAnswerLasts;
     hears_any_ |= answers;
     if (boots_.is_idle(server)) continue;
+    hears_all_ &= answers;
     lead += (answers ? 1 : -1) * std::exchange(weight, 2);
     answering += answers ? 1 : 0;
     vouching += answers && servers_[server].vouches ? 1 : 0;
@@ -84,6 +86,11 @@ void Attendance::tick(bool has_read_store, std::uint64_t read) {
     if (its.absence == kToShowASplit - kGoneAfter && !hears_most_) context_.host.turns().ask_to_read();
   }
   uppers_[context_.self.index()].absence = 0;
+  const auto is_missed = [&](const Upper& its) {
+    return its.shares_storage && (fit_for_ == 0 || its.absence >= kGoneAfter);
+  };
+  const bool may_be_split = hears_any_ && !hears_all_ && std::ranges::any_of(uppers_, is_missed);
+  is_turn_due_ = may_be_split && ++split_for_ % kBetweenTurns == 0;
   const protocol::Pulse pulse{static_cast<std::uint16_t>(has_read_store ? answering : 0)};
   for (int server = 0; server < std::ssize(servers_); ++server) {
     if ((boots_.now() + server) % slot_at(protocol::Pulse::kPeriod) == 0 && !boots_.is_idle(server))

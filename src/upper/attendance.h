@@ -26,6 +26,9 @@ class Attendance {
   void tick(bool has_read_store, std::uint64_t read);
 
   bool hears_any() const { return hears_any_; }
+  /// In this slot, to show the other side of a split that this node runs. Never in a whole pool, since etcd
+  /// keeps every revision.
+  bool is_turn_due() const { return is_turn_due_; }
   /// For how many slots it has been fit to take sites.
   Slot fit_for() const { return fit_for_; }
   /// In slots. It counts only while this node is fit.
@@ -58,6 +61,9 @@ class Attendance {
   std::vector<Upper> uppers_;
   std::uint64_t last_read_ = 0;
   Slot fit_for_ = 0;
+  Slot split_for_ = 0;  ///< all the slots in which the pool may have been split
+  bool is_turn_due_ = false;
+  bool hears_all_ = false;
   bool hears_any_ = false;
   bool hears_most_ = false;
 };

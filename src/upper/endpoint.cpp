@@ -186,6 +186,7 @@ class Endpoint final : public node::Node {
   void take_sites() {
     challenge_rival();
     succession_->tick();
+    if (succession_->is_turn_due()) renew_turns();
     settle(succession_->has_read_store(), succession_->stale());
   }
 
@@ -193,6 +194,10 @@ class Endpoint final : public node::Node {
   void challenge_rival() {
     if (rival_ != 0 || context_.incarnations.rival() == 0) return;
     rival_ = context_.incarnations.rival();
+    renew_turns();
+  }
+
+  void renew_turns() {
     for (auto& [site, seat] : seats_) {
       if (seat.link() != nullptr) seat.link()->turn().renew();
     }

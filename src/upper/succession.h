@@ -27,6 +27,7 @@ class Succession {
   void drop_lost();
   /// Once a slot. Throws ReplacedError if another start of this node has taken a site from it.
   void tick();
+  bool is_turn_due() const { return attendance_.is_turn_due(); }
 
   bool has_read_store() const { return has_read_store_; }
   /// The stale ledgers for which this node must stop.

@@ -40,7 +40,6 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
                                  .warrant = head.warrant}});
     step_ = Step::kSwapping;
   }
-  is_wanted_ |= step_ == Step::kIdle && ++age_ >= kLongestTurn;
   const std::uint64_t changes = turns.changes();
   const bool has_news = std::exchange(pages_, pages) != pages || is_wanted_;
   const bool is_due = std::exchange(changes_, changes) != changes || (has_news && step_ == Step::kIdle);
@@ -112,7 +111,6 @@ void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   saved_by_ = calls_.last();
   step_ = Step::kSaving;
   is_wanted_ = false;
-  age_ = 0;
 }
 
 }  // namespace ranpool::upper

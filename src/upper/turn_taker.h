@@ -9,9 +9,6 @@ namespace ranpool::upper {
 /// neither value.
 class TurnTaker {
  public:
-  /// A backup from within the last turn passes for the latest, until the servers show what it lacks.
-  static constexpr Slot kLongestTurn = slot_at(millis(30'000));
-
   /// The first three outlive it.
   TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, node::Term term);
 
@@ -48,7 +45,6 @@ class TurnTaker {
   std::uint64_t awaited_read_ = 0;
   std::uint64_t changes_ = 0;
   std::uint64_t drawn_ = 0;
-  Slot age_ = 0;
   Step step_ = Step::kIdle;
   node::Turn from_;
   Calls::Number saved_by_ = 0;

@@ -15,6 +15,7 @@
 #include "base/random.h"
 #include "durable/faulty_storage.h"
 #include "durable/frames.h"
+#include "support/open_bug.h"
 #include "support/temp_dir.h"
 
 namespace ranpool {
@@ -542,6 +543,18 @@ TEST_F(Durable, ReplaysNothingThatItHasReadAfterALaterClaim) {
   is_replaced.count_down();
   EXPECT_THROW(late.finish(), ReplacedError);
   EXPECT_EQ(listener.calls, 0);
+}
+
+TEST_F(Durable, StartsWithNoRoomForACopyOfItsLog) {
+  Life(folder).save(50);
+  const std::uintmax_t room = file_size(log()) * 3 / 2;
+  const FaultyStorage storage([&](FaultyStorage::Call call, const fs::path& /*file*/) {
+    std::uintmax_t used = 0;
+    for (const fs::directory_entry& file : fs::directory_iterator(folder)) used += file.file_size();
+    return call != FaultyStorage::Call::kRead && used > room ? ENOSPC : 0;
+  });
+  const test::OpenBug bug("H801");
+  EXPECT_NO_THROW(Life{folder});
 }
 
 TEST_F(Durable, WorksWhereAFolderCannotBeSynced) {

@@ -1,4 +1,5 @@
 #include "base/error.h"
+#include "support/open_bug.h"
 #include "upper/import.h"
 #include "upper/played_pool.h"
 
@@ -189,7 +190,16 @@ TEST_F(Runs, AReplayBeginsNoRun) {
   EXPECT_THAT(stage.application.ends, IsEmpty());
 }
 
+TEST_F(Runs, AnIdleNodeWritesNothingToTheStore) {
+  stage.run_for(millis(100));
+  const auto before = stage.turns;
+  ASSERT_FALSE(before.empty());
+  stage.run_for(millis(65'000));
+  EXPECT_TRUE(stage.turns == before);
+}
+
 TEST_F(Runs, ABackupFromWithinOneRunIsStaleAfterHalfAMinute) {
+  const test::OpenBug bug("W463");
   const auto backup = stage.application.ledgers;
   stage.run_for(millis(30'010));
   stage.application.ledgers = backup;
