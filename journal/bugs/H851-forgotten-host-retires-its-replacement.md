@@ -10,4 +10,4 @@
 
 **Fix.** None was tried, for lack of time. A folder could record that it has been entered, and stop if the map no longer knows it.
 
-**Test.** None yet.
+**Test.** `membership.Stores/TurnsTest.AHostFromManyReplacementsAgoRetiresNobody` is marked.

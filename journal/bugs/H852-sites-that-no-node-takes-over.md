@@ -10,4 +10,4 @@
 
 **Fix.** None was tried, for lack of time. `ranpool pool move` moves either.
 
-**Test.** None yet.
+**Test.** `faults.site_of_an_upper_node_that_never_starts_is_served` is marked. The slow application has none.

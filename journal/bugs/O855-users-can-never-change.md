@@ -10,4 +10,4 @@
 
 **Fix.** None was tried, for lack of time.
 
-**Test.** None yet.
+**Test.** `faults.stopped_apply_gives_carriers_more_users` is marked.

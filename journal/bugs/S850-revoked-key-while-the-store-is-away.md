@@ -10,4 +10,4 @@
 
 **Fix.** None was tried, for lack of time. The node could serve no site until the store or a peer has told it of the revocations.
 
-**Test.** None yet.
+**Test.** `faults.server_that_missed_a_revocation_refuses_that_key_without_the_store` is marked.

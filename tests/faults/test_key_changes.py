@@ -5,7 +5,7 @@ import shutil
 import socketserver
 import threading
 
-from harness import FaultTest, Node, Pool, now, ranpool
+from harness import FaultTest, Node, Pool, now, open_bug, ranpool
 from harness.growth import apply, expect_all_served, join, wanted
 from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys, rejected
 from harness.tools import REFUSED
@@ -78,6 +78,19 @@ class KeyChanges(FaultTest):
             hand_out(pool, *pool.nodes)
         self.assertEqual([rejected(node) for node in pool.nodes], [0] * len(pool.nodes))
         pool.judge()
+
+    @open_bug("S850")
+    def test_server_that_missed_a_revocation_refuses_that_key_without_the_store(self) -> None:
+        pool = self.with_own_keys(Pool(sites=2, etcd=True))
+        server, stolen = pool.servers[0], pool.sites[1]
+        pool.kill(server, stolen)
+        keys(pool, "revoke", stolen.name)
+        hand_out(pool, *pool.running())
+        pool.cut_from_etcd(server)
+        pool.start(server)
+        pool.until("it runs", server.metrics)
+        pool.start(stolen)
+        self.expect_unheard(pool, stolen)
 
     def test_server_that_was_off_through_a_rotation_catches_up(self) -> None:
         pool = self.with_own_keys(Pool())

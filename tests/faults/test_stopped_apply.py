@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit
+from harness import FaultTest, Pool, edit, open_bug
 from harness.growth import (
     apply,
     apply_stopped,
@@ -46,6 +46,17 @@ class StoppedApply(FaultTest):
         expect_carrier(pool, pool.site, 2)
         self.assertEqual(cells_of_first_site(pool), ["north", "-", "west"])
         pool.judge(may_alarm=True)
+
+    @open_bug("O855")
+    def test_stopped_apply_gives_carriers_more_users(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        stop_all(pool)
+        file = wanted(pool)
+        edit(file, "users: 4$", "users: 8")
+        ran = apply_stopped(pool, file, check=False)
+        self.assertEqual(ran.status, 0, ran.output)
+        pool.start()
+        pool.expect_service()
 
     def test_stopped_apply_refuses_what_no_stop_allows(self) -> None:
         Path("first.csv").write_text("site,cell,prbs\nharbour,a,\nalder,a,\n")

@@ -1,4 +1,5 @@
 #include "membership/store_fixture.h"
+#include "support/open_bug.h"
 
 namespace ranpool::membership {
 namespace {
@@ -238,6 +239,14 @@ TEST_P(TurnsTest, OneSiteCannotMakeTheMapGrowWithoutEnd) {
   EXPECT_EQ(stored().retired().at(kSite).size(), PoolMap::kMostRetired);
   EXPECT_TRUE(stored().is_retired(kSite, 39));
   EXPECT_FALSE(stored().is_retired(kSite, 40));
+}
+
+TEST_P(TurnsTest, AHostFromManyReplacementsAgoRetiresNobody) {
+  Player upper(settings, folder, kUpper);
+  for (node::FolderId id = 1; id <= 20; ++id) upper.hear_site(id);
+  upper.hear_site(1);
+  const test::OpenBug bug("H851");
+  EXPECT_FALSE(stored().is_retired(kSite, 20));
 }
 
 TEST_P(TurnsTest, EachCauseOfOneSpellOfTroubleIsLogged) {

@@ -191,10 +191,10 @@ TEST_F(Runs, AReplayBeginsNoRun) {
 }
 
 TEST_F(Runs, AnIdleNodeWritesNothingToTheStore) {
-  stage.run_for(millis(100));
+  pass(millis(100));
   const auto before = stage.turns;
   ASSERT_FALSE(before.empty());
-  stage.run_for(millis(65'000));
+  pass(millis(65'000));
   EXPECT_TRUE(stage.turns == before);
 }
 
