@@ -83,5 +83,5 @@ class ChangedCells(FaultTest):
         pool.serve(100)
         change(pool, "roof,a,51", pool.site)
         pool.judge()
-        self.assertGreater(pool.upper.count("end"), 0)
+        pool.expect("its users end", lambda: pool.upper.count("end") > 0)
         pool.drain(pool.site)
