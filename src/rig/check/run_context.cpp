@@ -152,19 +152,37 @@ void RunContext::count_load(Findings& findings, Direction direction, CarrierId c
   findings.load[index].merge({wanted.prbs, wanted.surged ? std::min(prbs, wanted.prbs) : prbs});
 }
 
-std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier, std::size_t submitted) const {
-  const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
+// Nothing is due to a site before it is first started, or after it has stopped for good.
+std::pair<Slot, Slot> RunContext::slots_due_to(NodeId site) const {
   const NodeNotes& of_site = history.notes(site);
-  // Nothing is due to a site before it is first started, or after it has stopped for good.
   const bool started_late =
       !of_site.forgot.empty() && std::ranges::none_of(facts.faults, [&](const Fault& f) {
         return f.node == site && ends_a_life(f.action) && f.start <= of_site.forgot.front();
       });
   Nanos last_act = kLongAgo;
   for (const auto& [life, act] : of_site.last_acts) last_act = std::max(last_act, act);
-  const Slot to = slot_at(std::min(scenario.duration, last_act));
+  return {started_late ? slot_at(of_site.forgot.front()) : 0, slot_at(std::min(scenario.duration, last_act))};
+}
+
+double RunContext::unasked_share() const {
+  Slot due = 0;
+  Slot unasked = 0;
+  for (int site = 0; site < settings.sites; ++site) {
+    const AskedSlots& asked = history.of_site(site).asked;
+    const auto [from, to] = slots_due_to(NodeId::site(site));
+    if (asked.is_modelled() || to <= from) continue;
+    due += to - from;
+    for (Slot slot = asked.first_missed(from, to); slot < to; slot = asked.first_missed(slot + 1, to))
+      ++unasked;
+  }
+  return due == 0 ? 0 : static_cast<double>(unasked) / static_cast<double>(due);
+}
+
+std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier, std::size_t submitted) const {
+  const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
+  const auto [first, to] = slots_due_to(site);
   const AskedSlots& asked = history.of_site(site.index()).asked;
-  const Slot from = asked.first_missed(started_late ? slot_at(of_site.forgot.front()) : 0, to);
+  const Slot from = asked.first_missed(first, to);
   std::vector<Slot> slots;
   if (from == to) return slots;
   if (!asked.is_modelled()) {

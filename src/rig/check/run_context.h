@@ -58,6 +58,8 @@ class RunContext {
   /// The downlink slots that would have had data, and that the carrier's upper node never got to. In order.
   /// `submitted` is the number of those that it handed in.
   std::vector<Slot> unsubmitted_slots(CarrierId carrier, std::size_t submitted) const;
+  /// Of the slots that were due to the sites of an outside application, those for which it was not asked.
+  double unasked_share() const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   void count_lossy(Findings& findings, Slot slot, std::size_t event) const;
@@ -70,6 +72,7 @@ class RunContext {
  private:
   std::size_t bins() const { return (scenario.duration + bin_width - 1) / bin_width; }
   std::size_t bin_of(Slot slot) const;
+  std::pair<Slot, Slot> slots_due_to(NodeId site) const;
   bool link_troubled(Nanos from, Nanos to) const;
 
   std::array<WantedLoad, 2> wanted_;  ///< by Direction

@@ -117,6 +117,10 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
   limit(uplink["refused_prb_share"], kMostRefused, "PRBs were refused");
   limit(ratio(uplink["slots_rig_late"], uplink["slots_admitted"]), 0.002, "admitted slots were rig-late");
   limit(downlink["blank_share"], kMostBlank, "downlink slots were blank");
+  // With no block to go by, nothing says how many of those slots would have had data.
+  if (downlink["slots_with_data"] == 0)
+    limit(run.unasked_share(), kMostBlank,
+          "downlink slots may have been blank, since the application was away");
   limit(uplink["first_try_bler"], 1.3 * run.scenario.traffic.target_bler, "first tries failed");
   return reasons;
 }

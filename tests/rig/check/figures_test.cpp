@@ -2,7 +2,6 @@
 #include "rig/check/histogram.h"
 #include "rig/check/sorted_history.h"
 #include "rig/check/story.h"
-#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -173,12 +172,13 @@ TEST(Downlink, ThatAnOutsideApplicationWasNeverAskedForIsBlankAsOftenAsItHadData
 }
 
 TEST(Downlink, OfAnOutsideApplicationThatDiedBeforeItsFirstBlockIsNotHeld) {
-  const test::OpenBug bug("V761");
   Story story;
   story.upper().record(history::Asked{0});
   story.node(NodeId::site(0)).set_last_act(slot_start(2000));
   story.node(NodeId::site(1)).set_last_act(slot_start(2000));
   EXPECT_FALSE(story.check().held);
+  for (Slot slot = 1; slot < 2000; ++slot) story.upper().record(history::Asked{slot});
+  EXPECT_TRUE(story.check().held) << "one that stays may have no downlink";
 }
 
 TEST(OnTime, ALateRigCannotHideMuch) {
