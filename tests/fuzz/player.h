@@ -62,11 +62,11 @@ class Player {
     run_jobs();
   }
 
-  /// A site that has one run, and one user on a place, gives no cause for doubt.
+  /// A site that has one run gives no cause for doubt of a place's newest user.
   void note_name(const protocol::CopyId& id, RunId origin) {
     std::set<RunId>& runs = runs_[stage_.settings.site_of_user(id.user)];
     runs.insert({id.run, origin});
-    if (generation_of(id.seq) > 0) turned_over_.insert(id.user);
+    newest_[id.user] = std::max(newest_[id.user], generation_of(id.seq));
   }
   void note_mark(RunId run, const protocol::Splice& said) {
     const auto& [user, seq] = said.block;
@@ -171,8 +171,9 @@ class Player {
     require(earlier + cell.plan(last).size() == planned, "an attempt never ended");
   }
 
-  bool may_be_orphan(UserId user) {
-    return runs_[stage_.settings.site_of_user(user)].size() > 1 || turned_over_.contains(user);
+  bool may_be_orphan(const User& user) {
+    const auto [place, generation] = user;
+    return runs_[stage_.settings.site_of_user(place)].size() > 1 || generation < newest_[place];
   }
 
   void check_deliveries() {
@@ -191,7 +192,7 @@ class Player {
       require(seq == cursor_of(user), "delivered out of order");
       ++counts[user];
       if (std::ranges::count(application.in_doubt, protocol::BlockId{place, seq}) > 0) {
-        require(may_be_orphan(place) || gone_.contains(place), "in doubt while its site serves");
+        require(may_be_orphan(user) || gone_.contains(place), "in doubt while its site serves");
       } else {
         require(seq < marks_[{application.received[index].run, user}], "delivered past its run's mark");
       }
@@ -201,9 +202,10 @@ class Player {
     for (const auto& [block, flags, run] : application.late)
       require(protocol::block_check_passes(block.user, block.seq, block.bytes), "recovered a damaged block");
     for (const auto& [user, seq, after] : application.gaps)
-      require(gone_.contains(user) || may_be_orphan(user), "a gap without its site's word");
+      require(gone_.contains(user) || may_be_orphan({user, generation_of(seq)}),
+              "a gap without its site's word");
     for (const auto& [place, generation, is_settled] : application.ends) {
-      if (may_be_orphan(place)) continue;
+      if (may_be_orphan({place, generation})) continue;
       const auto leave = leaves_.lower_bound({place, first_seq(generation)});
       require(leave != leaves_.end() && leave->first == place, "ended without its site's word");
       require(leave->second <= cursor_of({place, generation}), "ended before its last block");
@@ -223,7 +225,7 @@ class Player {
   std::set<std::pair<UserId, Seq>> leaves_;
   std::map<int, std::set<RunId>> runs_;  ///< by site
   std::set<int> recorded_;
-  std::set<UserId> turned_over_;
+  std::map<UserId, Generation> newest_;
   std::set<UserId> gone_;
   std::map<std::pair<RunId, User>, Seq> marks_;
   std::set<std::pair<CarrierId, Slot>> aired_;
