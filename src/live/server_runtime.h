@@ -75,8 +75,9 @@ class ServerRuntime {
   void hand_in(int index, const Haul& haul, const Reader* reader);
   bool must_end_read(int index, Nanos start) const;
   void read_beside(int core, const node::Scheduler::Work& work, Nanos start);
-  /// Returns the time that it took.
+  /// These return the time that they took, which for steps is without their breaks.
   Nanos run_steps(int core, node::Scheduler::Work work, Nanos start);
+  Nanos take_break(int core);
   void sleep(int core, std::uint32_t rings_seen);
   Nanos clock(Instant time) const { return parts_.front().node->own_time(timebase_.at(time.wall)); }
 

@@ -52,6 +52,7 @@ bool Scheduler::claim(int part, bool at_home, Nanos now) {
   if (now < due(part, at_home) || claimed.due.exchange(kNever, std::memory_order_acquire) == kNever)
     return false;
   claimed.hurried = false;
+  claimed.follows_news = claimed.has_news.load(kRelaxed) && claimed.has_news.exchange(false);
   claimed.started.store(now, kRelaxed);
   return true;
 }
@@ -79,6 +80,16 @@ std::optional<Scheduler::Work> Scheduler::next(int core, Nanos now, Nanos clock)
   for (int look = 0; look < shards; ++look) {
     const int shard = (core + look) % shards;
     if (const std::optional<int> reader = parts_[shard].readers.claim(now)) return Work{shard, {}, reader};
+  }
+  return std::nullopt;
+}
+
+std::optional<int> Scheduler::next_urgent(int core, Nanos now) {
+  const int shards = shape_.shards;
+  if (shape_.has_heartbeats && claim(shards, false, now)) return shards;
+  for (int look = 0; look < shards; ++look) {
+    const int shard = (core + look) % shards;
+    if (is_hurried(shard) && claim(shard, false, now)) return shard;
   }
   return std::nullopt;
 }
@@ -183,6 +194,9 @@ void Scheduler::poll(int part, Nanos now) {
 }
 
 void Scheduler::hurry(int part) {
+  if (!is_shard(part)) {
+    for (int shard = 0; shard < shape_.shards; ++shard) parts_[shard].has_news = true;
+  }
   parts_[part].hurried = true;
   lower_due(parts_[part], kLongAgo);
 }

@@ -30,6 +30,9 @@ class Scheduler {
   /// A round leaves the rest of a backlog to the next, so that what it has to send does not wait for all of
   /// it.
   static constexpr Nanos kLongestRead = micros(50);
+  /// The same for the round after news of a peer, whose turn may be a takeover. For every hurried round it
+  /// would cost an overloaded server a twentieth of its uplink.
+  static constexpr Nanos kReadAfterNews = micros(10);
 
   struct Shape {
     int cores = 1;
@@ -54,6 +57,9 @@ class Scheduler {
 
   /// The core then owes `end_round`, `end_step` or `end_read`.
   std::optional<Work> next(int core, Nanos now, Nanos clock);
+  /// At a break in a step: a part whose round cannot wait for the step's end, since a takeover may hang on
+  /// it. The core then owes `end_round`.
+  std::optional<int> next_urgent(int core, Nanos now);
   /// `wake` is when the part wants its next turn if nothing arrives.
   void end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog = false);
   /// Returns the job's `finish` if this was its last task. The same core runs that next.
@@ -62,7 +68,8 @@ class Scheduler {
 
   /// The shard may have datagrams or finished jobs, and gets a round at its next poll.
   void poll(int part, Nanos now);
-  /// The part gets a round at once, on whichever core is free first.
+  /// The part gets a round at once, on whichever core is free first. The heartbeats are hurried only by news
+  /// of a peer, and then before the shards.
   void hurry(int part);
   bool is_hurried(int part) const { return parts_[part].hurried.load(std::memory_order_relaxed); }
   /// From when its home core, or another, would start a round. kNever during one.
@@ -71,6 +78,7 @@ class Scheduler {
   Readers& readers(int part) { return parts_[part].readers; }
 
   // For the core that has the part's round.
+  Nanos longest_read(int part) const { return parts_[part].follows_news ? kReadAfterNews : kLongestRead; }
   /// Takes the jobs away.
   void post(int part, std::vector<Job*>& jobs);
   /// Appends the jobs that are done.
@@ -95,10 +103,12 @@ class Scheduler {
     std::vector<Published> offered;
     alignas(64) std::atomic<Nanos> due = kLongAgo;
     std::atomic<bool> hurried = false;
+    std::atomic<bool> has_news = false;
     std::atomic<Nanos> started = kLongAgo;
     std::atomic<Nanos> interval = 0;
     std::atomic<bool> has_long_rounds = false;
-    Nanos length = 0;  ///< of its recent rounds
+    Nanos length = 0;           ///< of its recent rounds
+    bool follows_news = false;  ///< its present round
     alignas(64) SpinLock lock;
     std::atomic<bool> has_done = false;
     TaskQueue queue;

@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "phy/arithmetic_load.h"
+#include "phy/breaks.h"
 #include "phy/carried.h"
 #include "phy/decode_cost.h"
 #include "phy/link_curve.h"
@@ -76,8 +77,11 @@ class CarryingPhy final : public Phy {
     const Prospect& prospect = *new (decoding.scratch) Prospect(assess(decoding));
     decoding.snr_db = prospect.snr_db;
     Nanos cost = 0;
-    for (int at = 0; at < decoding.reception_count && config_.kind == Config::Kind::kLdpc; ++at)
-      cost += estimation_cost(decoding.receptions[at].pusch, prospect.flat);
+    for (int at = 0; at < decoding.reception_count && config_.kind == Config::Kind::kLdpc; ++at) {
+      const Nanos one = estimation_cost(decoding.receptions[at].pusch, prospect.flat);
+      Breaks::after(one);
+      cost += one;
+    }
     return cost;
   }
 
@@ -97,7 +101,11 @@ class CarryingPhy final : public Phy {
     if (config_.kind == Config::Kind::kLdpc)
       return code_block_cost(decoding, prospect.format, prospect.flat, passed);
     const double nanos = tunable_nanos(config_, prospect.format) * log_normal(random, config_.spread);
-    if (load_) load_->run(nanos);
+    for (auto left = static_cast<Nanos>(nanos); left > 0; left -= Breaks::kEvery) {
+      const Nanos piece = std::min(left, Breaks::kEvery);
+      if (load_) load_->run(static_cast<double>(piece));
+      Breaks::after(piece);
+    }
     return static_cast<Nanos>(nanos);
   }
 

@@ -9,6 +9,7 @@
 #include "base/prefetch.h"
 #include "nr/coding/crc.h"
 #include "nr/coding/decoder.h"
+#include "phy/breaks.h"
 #include "phy/compressed_grid.h"
 #include "phy/decode_cost.h"
 #include "phy/pdsch_encoder.h"
@@ -123,7 +124,9 @@ class LdpcPhy final : public Phy {
           receiver_.estimate(pusch.pdu, CompressedGrid(reception), own + 1, doubts);
       snr = equaliser.snr;
       decoding.delay_ns = equaliser.delay_ns;
-      all.cost += estimation_cost(pusch, equaliser.is_flat);
+      const Nanos cost = estimation_cost(pusch, equaliser.is_flat);
+      Breaks::after(cost);
+      all.cost += cost;
       all.has_false_antenna |= equaliser.has_false_antenna;
       memory += own->bytes;
     }

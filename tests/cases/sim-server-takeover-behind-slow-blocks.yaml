@@ -1,5 +1,4 @@
 # As sim-server-takeover-early-in-surge, with every core in a code block of about 200 us.
-# open bug: T3
 # seeds: 403 to 426
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: failovers[0].reassign_us <= 300

@@ -55,6 +55,26 @@ TEST_F(ThreeCores, ARoundIsLeftToItsHomeCoreUntilItIsOverdue) {
   EXPECT_EQ(round_for(1, kDue + micros(50)), kNothing) << "two cores had one shard at once";
 }
 
+TEST_F(ThreeCores, ABreakIsOnlyForOverdueHeartbeatsAndHurriedShards) {
+  EXPECT_EQ(scheduler.next_urgent(0, kNow), std::nullopt);
+  EXPECT_EQ(scheduler.next_urgent(0, 2 * kDue), kHeartbeats);
+  EXPECT_EQ(scheduler.next_urgent(0, 2 * kDue), std::nullopt);
+  scheduler.hurry(1);
+  EXPECT_EQ(scheduler.next_urgent(0, 2 * kDue), 1);
+  EXPECT_EQ(scheduler.longest_read(1), Scheduler::kLongestRead);
+  EXPECT_EQ(scheduler.next_urgent(2, 2 * kDue), std::nullopt) << "two cores had one shard at once";
+}
+
+TEST_F(ThreeCores, NewsOfAPeerCutsOneReadShort) {
+  for (const int part : {kHeartbeats, 1, 0}) scheduler.hurry(part);
+  ASSERT_EQ(round_for(2, kNow), kHeartbeats);
+  ASSERT_EQ(round_for(1, kNow), 1);
+  EXPECT_EQ(scheduler.longest_read(1), Scheduler::kReadAfterNews);
+  scheduler.end_round(1, 1, kNow, kDue);
+  ASSERT_EQ(round_for(1, kDue), 1);
+  EXPECT_EQ(scheduler.longest_read(1), Scheduler::kLongestRead);
+}
+
 TEST_F(ThreeCores, HeartbeatsComeBeforeRoundsAndJobsOnAnyCore) {
   post(0, 0, micros(100));
   EXPECT_EQ(round_for(0, kDue + micros(10)), kHeartbeats);

@@ -1,8 +1,10 @@
 #include "rig/sim/server_machine.h"
 
 #include <algorithm>
+#include <numeric>
 #include <stdexcept>
 
+#include "phy/breaks.h"
 #include "protocol/refusal_counters.h"
 
 namespace ranpool::rig::sim {
@@ -37,6 +39,7 @@ void ServerMachine::start() {
   idle_.clear();
   for (Core& core : cores_) {
     core.activity = Activity::kIdle;
+    core.step = {};
     idle_.push_back(&core);
   }
   parts_.clear();
@@ -111,6 +114,7 @@ void ServerMachine::set_alarm() {
 }
 
 bool ServerMachine::find_work(Core& core) {
+  if (take_break(core)) return true;
   if (const Nanos back = core.stalls.next_running(now()); back > now()) {
     core.activity = Activity::kStalled;
     core.ends = back;
@@ -158,7 +162,7 @@ void ServerMachine::begin_round(Core& core) {
   Nanos to_handle = 0;
   Nanos beside = 0;
   bool has_more = false;
-  const auto has_time = [&] { return cost + to_handle < Scheduler::kLongestRead; };
+  const auto has_time = [&] { return cost + to_handle < scheduler_->longest_read(part.index); };
   const auto add = [&](Arrival arrival) {
     const Packet& packet = *part.batch.emplace_back(std::move(arrival)).packet;
     if (reads_queue || pieces_of(packet) > 1) cost += transport_.receive.of(packet.size());
@@ -262,10 +266,41 @@ bool ServerMachine::send_next(Core& core) {
 }
 
 void ServerMachine::run(Core& core) {
-  core.began = now();
   const bool ldpc = world().scenario.settings.phy.kind == phy::Config::Kind::kLdpc;
-  const auto cost = static_cast<double>(core.work.step.value().run(phy_)) * (ldpc ? kLdpcSlowdown : 1);
-  occupy(core, Activity::kStep, kStepCost + static_cast<Nanos>(cost));
+  std::vector<Nanos>& pieces = core.step.pieces;
+  const phy::Breaks breaks([&](Nanos cost) { pieces.push_back(cost); });
+  const Nanos cost = core.work.step.value().run(phy_);
+  const Nanos rest = cost - std::reduce(pieces.begin(), pieces.end());
+  if (rest > 0 || pieces.empty()) pieces.push_back(rest);
+  for (Nanos& piece : pieces)
+    piece = static_cast<Nanos>(static_cast<double>(piece) * (ldpc ? kLdpcSlowdown : 1));
+  pieces.front() += kStepCost;
+  std::ranges::reverse(pieces);
+  core.step.work = core.work;
+  core.step.spent = 0;
+  run_piece(core);
+}
+
+void ServerMachine::run_piece(Core& core) {
+  core.work = core.step.work;
+  core.began = now();
+  core.step.rounds = 0;
+  occupy(core, Activity::kStep, core.step.pieces.back());
+  core.step.pieces.pop_back();
+}
+
+bool ServerMachine::take_break(Core& core) {
+  if (core.step.pieces.empty()) return false;
+  const std::optional<int> part = core.step.rounds++ < scheduler_->parts()
+                                      ? scheduler_->next_urgent(index_of(core), now())
+                                      : std::nullopt;
+  if (part) {
+    core.work = {*part, {}};
+    begin_round(core);
+  } else {
+    run_piece(core);
+  }
+  return true;
 }
 
 void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
@@ -313,7 +348,9 @@ bool ServerMachine::conclude(Core& core) {
       return running() && send_next(core);
     case Activity::kStep: {
       // As on a real core, a stall or a pause counts as time spent on the step.
-      const auto finish = scheduler_->end_step(core.work, now() - core.began, clock());
+      core.step.spent += now() - core.began;
+      if (take_break(core)) return true;
+      const auto finish = scheduler_->end_step(core.work, core.step.spent, clock());
       if (!finish) return false;
       core.work = *finish;
       run(core);

@@ -24,8 +24,17 @@ class ServerMachine final : public Machine {
  private:
   enum class Activity : std::uint8_t { kIdle, kStalled, kReceiving, kTurn, kSending, kStep, kReading };
 
+  /// A step that has begun. Between its pieces its core may take rounds: see phy::Breaks.
+  struct Begun {
+    node::Scheduler::Work work;
+    std::vector<Nanos> pieces;  ///< that are left, with the next one last
+    Nanos spent = 0;
+    int rounds = 0;  ///< in the present break
+  };
+
   struct Core {
     Activity activity = Activity::kIdle;
+    Begun step;
     Nanos began = 0;
     Nanos ends = 0;
     node::Scheduler::Work work;
@@ -106,6 +115,9 @@ class ServerMachine final : public Machine {
   void take_turn(Core& core);
   bool send_next(Core& core);
   void run(Core& core);
+  void run_piece(Core& core);
+  /// Takes an urgent round, or else the step's next piece. False if no step has any left.
+  bool take_break(Core& core);
   void occupy(Core& core, Activity activity, Nanos cost);
   /// Whether the core goes straight on with more of the same work.
   bool conclude(Core& core);

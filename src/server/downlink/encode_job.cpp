@@ -1,5 +1,6 @@
 #include "server/downlink/encode_job.h"
 
+#include "phy/breaks.h"
 #include "protocol/bit_sequence.h"
 #include "protocol/pdsch_wire.h"
 #include "protocol/train.h"
@@ -18,9 +19,11 @@ Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
         train, context, {.eaxc = carrier.eaxc, .total = carrier.encoded_bytes, .run = carrier.run});
     const auto encode = [&](const phy::Pdsch& pdsch, Bytes descriptor, Bytes block) {
       phy::ScrambledBits bits;
-      cost += phy.encode(pdsch.pdu, block, bits);
+      const Nanos one = phy.encode(pdsch.pdu, block, bits);
       out.append(descriptor);
       for (int plane = 0; plane < bits.planes; ++plane) out.append(bits.plane(plane));
+      phy::Breaks::after(one);
+      cost += one;
     };
     protocol::for_each_submitted(*settings, site * settings->carriers_per_site + carrier.eaxc, context.slot,
                                  carrier.blocks.bytes, encode);

@@ -65,7 +65,7 @@ bool Liveness::change(Peer& other, Edit&& edit) {
     other.is_absent = other.state.down || other.state.suspect;
     ++version_;
   }
-  for (int part = 0; part <= settings_.shards; ++part) hurry_(part);
+  for (int part = settings_.shards; part >= 0; --part) hurry_(part);
   return true;
 }
 
