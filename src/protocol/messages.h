@@ -258,6 +258,10 @@ struct SoftChunk {
   std::uint32_t offset = 0;
   std::uint16_t length = 0;
   constexpr auto fields() { return std::tie(block, slot, pusch, width, offset, length); }
+
+  /// With these widths it has, in place of samples, the progress that the attempt left.
+  static constexpr std::uint8_t kProgress = 254;
+  static constexpr std::uint8_t kUnkeptProgress = 255;  ///< which rests on attempts that the site has dropped
 };
 
 /// What some servers know of the uplink. It is gathered up the dealing tree, and all are told the result.

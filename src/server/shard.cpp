@@ -165,11 +165,13 @@ class Shard final : public node::Node {
             return true;
           });
         case Offer::kType:
-          return for_each_entry<Offer>(payload,
-                                       [&](const Offer& offer) { uplink_.admission().on_offer(offer); });
+          return for_each_entry<Offer>(payload, [&](const Offer& offer) {
+            if (!uplink_.is_over(offer.attempt.slot)) uplink_.admission().on_offer(offer);
+          });
         case SlotLoad::kType:
-          return for_each_entry<SlotLoad>(payload,
-                                          [&](const auto& load) { uplink_.admission().on_load(from, load); });
+          return for_each_entry<SlotLoad>(payload, [&](const auto& load) {
+            if (!uplink_.is_over(load.slot)) uplink_.admission().on_load(from, load);
+          });
         case Fetch::kType:
           return for_each_entry<Fetch>(
               payload, [&](const Fetch& fetch) { soft_.send(from, fetch.block, fetch.transmission); });

@@ -105,6 +105,28 @@ TEST_F(RealDecoding, TheStandbyCombinesAfterTheOwnersCrash) {
   EXPECT_EQ(stage.host(kStandby).combines.at(0).held, 1);
 }
 
+TEST_F(RealDecoding, AStandbyThatStalledThroughASlotStillHasItsSoftState) {
+  stage.run_until(slot_start(kSlot - 3));
+  stage.stall(kStandby, slot_start(kSlot + 3));
+  fail_once();
+  stage.kill(kOwner);
+  EXPECT_EQ(retransmit(kSlot + 24), End::kAcked);
+}
+
+TEST_F(RealDecoding, SoftStateOutlivesAPassThatLeftNoCopyHere) {
+  fail_once();
+  // The owner passes it, copies it to another server, and dies. No ACK reaches the site.
+  lose<protocol::Copy, protocol::Verdict>();
+  constexpr Slot kSecond = kSlot + 8;
+  fake::set_transmission(cell.add(kSecond, kUser, 0, 40), 1);
+  stage.run_until(slot_start(kSecond + 3));
+  stage.say({kOwner}, kStandby, protocol::Done{{kSecond, 0, 0}, protocol::Done::Step::kPassed});
+  stage.kill(kOwner);
+  ASSERT_EQ(end_of(kSecond), End::kMissed);
+  stage.passes = {};
+  EXPECT_EQ(retransmit(kSlot + 32), End::kAcked);
+}
+
 TEST_F(RealDecoding, ARestartedOwnerFetchesTheSoftStateThatItLost) {
   fail_once();
   stage.start(kOwner);

@@ -67,6 +67,12 @@ TEST_F(InParts, ProgressLastsWhileTheBlockIsPlannedAndNotDecoded) {
   expect_only_the_rest_is_decoded();
 }
 
+TEST_F(InParts, ProgressOutlivesTheOwner) {
+  stage.kill(kOwner);
+  stage.run_for(millis(10));
+  expect_only_the_rest_is_decoded();
+}
+
 TEST_F(InParts, ProgressOutlivesAJobThatIsDropped) {
   const End end = attempt([&] {
     for (const NodeId server : {kOwner, kStandby}) {

@@ -65,6 +65,9 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     PartialDecoding earlier = soft_.take_progress(attempt.id(), pusch);
     job.progress = std::move(earlier.bytes);
     job.is_unkept = earlier.is_unkept;
+    // A first transmission has no other soft state.
+    if (pusch.transmission == 0 && job.progress)
+      context.host.history().record(history::Combine{slot.slot, pusch.user, attempt.entry.block.seq, 0, 0});
   }
   const Kept latest = room_for_samples(attempt);
   job.runs = {context.arena, attempt.samples};
@@ -94,7 +97,8 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     takeovers_.push_back({slot.slot, pusch.user});
   }
   // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
-  const HeldBlock* held = attempt.entry.waited > 0 ? store_.find(attempt.id()) : nullptr;
+  const HeldBlock* held =
+      attempt.entry.waited > 0 || pusch.transmission > 0 ? store_.find(attempt.id()) : nullptr;
   const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
   const PartialDecoding whole =
       pusch.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), pusch) : PartialDecoding{};
@@ -212,6 +216,7 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   // A part that fails says as much of the decoder as a whole block does.
   const bool in_part = attempt.is_cut() && job.has_passed_all_tasks();
   parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, attempt.id(), false, {}, in_part});
+  if (in_part) soft_.send_progress(slot.partner, attempt.id());
   // Having decoded with some soft state missing, leave the partner its chance with what it has. It also
   // gets a block's last chance, in case this decoder is at fault.
   if (job.decoding.reception_count > pusch.transmission &&
@@ -244,7 +249,10 @@ void Decoder::resolve(Attempt& attempt, bool passed) {
   drop_work(attempt);
   if (!passed || std::exchange(attempt.passed, true)) return;
   attempt.samples = {};
-  if (attempt.pusch.transmission > 0 || attempt.entry.waited > 0 || attempt.kept) soft_.forget(attempt.id());
+  const bool may_have_soft_state =
+      attempt.pusch.transmission > 0 || attempt.entry.waited > 0 || attempt.kept || attempt.is_cut();
+  // The ACK may be late, and the partner then die. If the copy went elsewhere, only the soft state is left.
+  if (may_have_soft_state && store_.find(attempt.id()) != nullptr) soft_.forget(attempt.id());
 }
 
 void Decoder::close(UplinkSlot& slot, Attempt& attempt) {

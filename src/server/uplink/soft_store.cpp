@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "protocol/block_check.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -40,7 +42,7 @@ void SoftStore::recount(Block& block) {
   const auto size_of = [](const Buffer& buffer) {
     return buffer ? Arena::footprint_of_buffer(buffer.size()) : 0;
   };
-  std::size_t bytes = size_of(block.progress.bytes);
+  std::size_t bytes = size_of(block.progress.bytes) + size_of(block.coming.bytes);
   for (const Kept& kept : block.kept) bytes += size_of(kept.buffer);
   bytes = std::max(bytes + sizeof block, kLeastBytes);
   share_of(block).bytes += bytes - std::exchange(block.bytes, bytes);
@@ -132,9 +134,25 @@ void SoftStore::send(NodeId partner, const protocol::CopyId& id, int transmissio
   if (block == nullptr || transmission >= std::ssize(block->kept)) return;
   const auto& [reception, buffer] = block->kept[transmission];
   if (!buffer || block->arrived[transmission] != buffer.size()) return;
-  const protocol::PackedPusch packed = protocol::pack(reception.pusch);
-  protocol::SoftChunk chunk{id, reception.pusch.slot, packed.head, reception.width};
-  const Bytes all(reception.data, buffer.size());
+  send_chunks(partner, id, reception.pusch, reception.width, {reception.data, buffer.size()});
+  context_.count(node::Counter::repair_bytes, static_cast<std::int64_t>(buffer.size()));
+}
+
+void SoftStore::send_progress(NodeId partner, const protocol::CopyId& id) {
+  using protocol::SoftChunk;
+  const Block* block = blocks_.find(id);
+  if (block == nullptr || context_.settings.soft_state != protocol::SoftState::kSamples) return;
+  const PartialDecoding& progress = block->progress;
+  if (!progress.bytes || progress.is_whole) return;
+  send_chunks(partner, id, progress.of,
+              progress.is_unkept ? SoftChunk::kUnkeptProgress : SoftChunk::kProgress,
+              progress.bytes.bytes().first(phy::progress_bytes(progress.of)));
+}
+
+void SoftStore::send_chunks(NodeId partner, const protocol::CopyId& id, const phy::Pusch& pusch,
+                            std::uint8_t width, Bytes all) {
+  const protocol::PackedPusch packed = protocol::pack(pusch);
+  protocol::SoftChunk chunk{id, pusch.slot, packed.head, width};
   for (; chunk.offset < all.size(); chunk.offset += kChunkBytes) {
     const Bytes samples = all.subspan(chunk.offset, std::min(kChunkBytes, all.size() - chunk.offset));
     chunk.length = static_cast<std::uint16_t>(packed.tail().size() + samples.size());
@@ -142,20 +160,41 @@ void SoftStore::send(NodeId partner, const protocol::CopyId& id, int transmissio
     out.put_bytes(packed.tail());
     out.put_bytes(samples);
   }
-  context_.count(node::Counter::repair_bytes, std::ssize(all));
+}
+
+bool SoftStore::on_progress(const protocol::SoftChunk& chunk, const phy::Pusch& pusch, Bytes bytes) {
+  const std::size_t size = phy::progress_bytes(pusch);
+  if (chunk.offset + bytes.size() > size) return false;
+  Block* block = touch(chunk.block);
+  if (block == nullptr) return true;
+  PartialDecoding& coming = block->coming;
+  if (chunk.offset == 0) {
+    coming = {context_.arena.buffer(size + protocol::kBlockCheckBytes), pusch,
+              chunk.width == protocol::SoftChunk::kUnkeptProgress};
+    block->come = 0;
+    recount(*block);
+  }
+  if (!coming.is_for(pusch) || coming.of.slot != chunk.slot || chunk.offset != block->come) return true;
+  copy_bytes(bytes, coming.bytes.data() + block->come);
+  block->come += bytes.size();
+  if (block->come == size) keep_progress(chunk.block, std::exchange(coming, {}));
+  return true;
 }
 
 bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
   WireReader reader(bytes);
   Bytes tail;
-  if (!reader.get_bytes(chunk.pusch.tail_bytes(), tail) || chunk.width < 2 || chunk.width > 16 ||
-      !protocol::is_plausible(chunk.slot)) {
+  const bool is_progress = chunk.width >= protocol::SoftChunk::kProgress;
+  if (!reader.get_bytes(chunk.pusch.tail_bytes(), tail) || chunk.width < 2 ||
+      (chunk.width > 16 && !is_progress) || !protocol::is_plausible(chunk.slot)) {
     return false;
   }
   bytes = reader.rest();
   const auto [pusch, fault] =
       protocol::unpack(context_.settings, chunk.slot, chunk.block.user, chunk.pusch, tail);
-  if (fault || pusch.transmission + 1 == phy::kMaxTransmissions) return false;
+  if (fault) return false;
+  if (is_progress) return on_progress(chunk, pusch, bytes);
+  if (pusch.transmission + 1 == phy::kMaxTransmissions) return false;
   const std::size_t size = phy::sample_bytes(pusch, chunk.width);
   if (chunk.offset + bytes.size() > size) return false;
   Block* block = touch(chunk.block);

@@ -22,7 +22,7 @@ struct KeptSlots {
   bool has(Slot slot) const { return slot >= first && slot <= last; }
 };
 
-/// The code blocks that have passed, where this server decoded last.
+/// The code blocks that have passed, where this server decoded last, or its partner decoded a part.
 struct PartialDecoding {
   Buffer bytes;
   phy::Pusch of;           ///< the attempt that left it
@@ -47,6 +47,9 @@ class SoftStore {
     /// Bytes of each that have arrived, while it is being fetched.
     std::array<std::size_t, phy::kMaxTransmissions - 1> arrived{};
     PartialDecoding progress;
+    /// The partner's, until all of it has arrived.
+    PartialDecoding coming;
+    std::size_t come = 0;
     protocol::ListHook hook;
     Nanos expires = 0;
     std::size_t bytes = 0;  ///< of the arena, as its site's Share has them
@@ -73,6 +76,8 @@ class SoftStore {
   /// here.
   bool prepare(const protocol::CopyId& id, const phy::Pusch& pusch, NodeId partner);
   void send(NodeId partner, const protocol::CopyId& id, int transmission);
+  /// The partner could get the progress of a block in parts again only from as many more attempts.
+  void send_progress(NodeId partner, const protocol::CopyId& id);
   /// Whether the message was good.
   bool on_chunk(const protocol::SoftChunk& chunk, Bytes bytes);
 
@@ -90,6 +95,9 @@ class SoftStore {
   /// After any change of its buffers.
   void recount(Block& block);
   void erase(Block& block);
+  void send_chunks(NodeId partner, const protocol::CopyId& id, const phy::Pusch& pusch, std::uint8_t width,
+                   Bytes all);
+  bool on_progress(const protocol::SoftChunk& chunk, const phy::Pusch& pusch, Bytes bytes);
 
   protocol::Context& context_;
   Peers& peers_;

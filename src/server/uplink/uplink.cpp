@@ -98,13 +98,13 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
           // A server whose clock is too far out to take the site's plans stands aside.
-          if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot, {});
+          if (is_in_window(probe.slot, parts_.context.now)) parts_.sites.on_probe(*site, probe.slot, {});
           return true;
         });
       case protocol::PartnerProbe::kType:
         return for_each_entry<protocol::PartnerProbe>(payload, [&](const auto& probe) {
           if (!probe.partner || !parts_.peers.knows(probe.partner)) return parts_.context.may_be_behind();
-          if (!is_in_window(probe.slot)) return true;
+          if (!is_in_window(probe.slot, parts_.context.now)) return true;
           parts_.peers.work_with(probe.partner);
           parts_.sites.on_probe(*site, probe.slot, probe.partner);
           return true;
@@ -127,10 +127,9 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
   });
 }
 
-bool Uplink::is_in_window(Slot number) const {
-  const Slot due = slot_at(parts_.context.now - parts_.context.timing.plan_sent);
-  return number > slot_at(parts_.context.now - parts_.context.timing.samples_due) &&
-         number <= due + kClockSlots;
+bool Uplink::is_in_window(Slot number, Nanos time) const {
+  const Slot due = slot_at(time - parts_.context.timing.plan_sent);
+  return number > slot_at(time - parts_.context.timing.samples_due) && number <= due + kClockSlots;
 }
 
 UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, const PlanHeader& header) {
@@ -143,7 +142,11 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
     parts_.admission.policy().on_round_trip(
         context.now, header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
                          2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
-  if (!is_in_window(header.slot)) return nullptr;
+  const bool is_only_kept = !is_in_window(header.slot, context.now);
+  if (is_only_kept && (!is_in_window(header.slot, datagram.arrived) || header.slot < site.planned))
+    return nullptr;
+  // This plan may have the retransmissions of slots that a stall has left open.
+  if (context.now - datagram.arrived > kUsualDoubt) close_until(datagram.arrived);
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {
     return slot.run == header.run && slot.site_boot == datagram.envelope.boot ? &slot : nullptr;
@@ -157,9 +160,11 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .partner = header.pair.other_than(context.self),
           .is_owner = is_owner,
           .site_hears_partner = is_owner ? header.hears_standby : header.hears_owner,
+          .is_only_kept = is_only_kept,
           .waiting = header.waiting,
           .attempts = {context.arena, header.total},
           .missing_entries = header.total};
+  if (is_only_kept) return &slot;
   slot.partner_was_down = parts_.peers.is_down(slot.partner);
   parts_.peers.work_with(slot.partner);
   if (header.total > 0) parts_.peers.assure(slot.partner);
@@ -188,7 +193,8 @@ bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry&
     if (pusch.transmission > 0 && !soft_.prepare(attempt.id(), pusch, slot.partner))
       Sites::on_missing_soft_state(*slot.site);
   }
-  if (--slot.missing_entries == 0) admission_.on_plan(slot);
+  attempt.resolved |= slot.is_only_kept;
+  if (!slot.is_only_kept && --slot.missing_entries == 0) admission_.on_plan(slot);
   return true;
 }
 
@@ -243,7 +249,7 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
     return true;
   }
   if (!attempt.samples.add(run, std::move(kept))) return false;
-  if (!attempt.samples.whole() || attempt.resolved) return true;
+  if (!attempt.samples.whole() || attempt.resolved || is_over(slot.slot)) return true;
   store_.blocks().warm(attempt.pusch.user);
   if (attempt.mine || is_covering(slot)) decoder_.start(slot, attempt);
   return true;
@@ -337,11 +343,16 @@ void Uplink::close(UplinkSlot& slot) {
   slot = {};
 }
 
+Nanos Uplink::close_until(Nanos time) {
+  return deadlines_.advance(
+      time, [&](Slot number) { slots_.for_each_ending(number, [&](UplinkSlot& slot) { close(slot); }); });
+}
+
 Nanos Uplink::on_time() {
   const protocol::Context& context = parts_.context;
-  Nanos wake = deadlines_.advance(context.now, [&](Slot number) {
-    slots_.for_each_ending(number, [&](UplinkSlot& slot) { close(slot); });
-  });
+  // Samples that a stall has left unread are still soft state, and the partner may die with its own.
+  const Nanos unread = context.host.unread_time();
+  Nanos wake = std::max(close_until(context.now - (unread > kUsualDoubt ? unread : 0)), context.now);
   wake = std::min(wake, hedges_.advance(context.now, [&](Slot number) { hedge(number); }));
   decoder_.record_takeovers();
   return std::min(wake, admission_.on_time());

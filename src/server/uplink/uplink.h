@@ -14,6 +14,10 @@ class Uplink {
   /// These return whether the datagram or message was good.
   bool on_site_datagram(const node::Datagram& datagram);
   bool on_done(NodeId partner, const protocol::Done& done);
+  /// After a stall such a slot may still be open, for its soft state.
+  bool is_over(Slot number) const {
+    return slot_at(parts_.context.now - parts_.context.timing.deadline) >= number;
+  }
   /// A copy says that the attempt passed.
   void on_copy(const protocol::Copy& copy);
   void on_peer_change(NodeId peer, Peers::Change change);
@@ -24,7 +28,7 @@ class Uplink {
 
  private:
   /// Whether a plan for this slot could be fresh.
-  bool is_in_window(Slot number) const;
+  bool is_in_window(Slot number, Nanos time) const;
   /// Null if the plan is of no use here.
   UplinkSlot* on_plan_header(const node::Datagram& datagram, Site& site, const protocol::PlanHeader& header);
   bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry, Bytes tail,
@@ -40,6 +44,8 @@ class Uplink {
   void withdraw(UplinkSlot& slot);
   void send_verdicts_if_all(UplinkSlot& slot) const;
   void close(UplinkSlot& slot);
+  /// Closes the slots whose deadline had come by then. Returns the next deadline.
+  Nanos close_until(Nanos time);
 
   Parts parts_;
   const Store& store_;

@@ -45,6 +45,8 @@ struct UplinkSlot {
   bool is_owner = false;
   bool site_hears_partner = true;
   bool is_measured = false;
+  /// Its plan lay unread for too long to be answered. Its samples are taken only as soft state.
+  bool is_only_kept = false;
   std::uint16_t waiting = 0;  ///< as in its PlanHeader
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
