@@ -1,6 +1,6 @@
 # W909: after a leap second, a reboot of all hosts but one site's takes the pool's time back
 
-**Status:** open
+**Status:** mended before any release had it
 
 **Found by** a model that tested the fix of [S551](S551-one-site-moves-the-time.md), which caused it. 0.7.0 does not have it.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The office no longer takes a far time from one site of several. The rebooted sites take their hosts' time, and outvote the one that has kept the pool's.
 
-**Fix.** None is in. The office needs a record on its disks of how far the pool is ahead of its hosts, which would also mend [S569](S569-the-last-site-gives-the-time.md). Believing one site up to a few seconds was rejected on paper, since one key could then move the time again. The fix of S551 stays, because a jump of a day by one key was worse.
+**Fix.** Each node [saves the pool's lead](../saved-lead.md) over its host's clock. A rebooted office believes one site as far as that lead, and rebooted hosts advise no time that the pool has had.
 
-**Test.** `faults.all_hosts_but_one_sites_reboot_after_a_leap_second` is marked.
+**Test.** `faults.all_hosts_but_one_sites_reboot_after_a_leap_second` and `all_hosts_reboot_within_the_pools_lead_and_no_slot_comes_again`. `sim.Clocks/AllHosts.GetThePoolsTimeFromAnyOneNodeAfterALeapSecond` no longer allows the site a second to stand still.
+
+**Cost.** While the pool is over 20 ms from a host's clock, that node syncs a small file each second.

@@ -319,8 +319,20 @@ void Attendant::try_spool() {
   }
 }
 
+void Attendant::save_lead() {
+  const NodeId first = process_.nodes.front();
+  try {
+    LeadKeeper(process_.options.folder, first, process_.book.epoch)
+        .save(process_.memory.control(first).clock, timebase_);
+    told_of_lead_ = false;
+  } catch (const std::system_error& error) {
+    if (!std::exchange(told_of_lead_, true)) monitor_.log(spdlog::level::err, error.what());
+  }
+}
+
 void Attendant::look_after(bool stopped) {
   const history::Syncer::Use use(syncer_);
+  save_lead();
   if (!stopped) {
     look_for_later_start();
     try_spool();

@@ -6,6 +6,7 @@
 #include "daemon/editions.h"
 #include "daemon/joined.h"
 #include "daemon/later_start.h"
+#include "daemon/lead_keeper.h"
 #include "daemon/map_following.h"
 #include "daemon/process_facts.h"
 #include "daemon/state_file.h"
@@ -81,6 +82,7 @@ class Attendant {
   void learn_dealing();
   void look_for_later_start();
   void try_spool();
+  void save_lead();
   bool remember(const Dealing& dealing);
   void keep_watch();
   void look_after(bool stopped);
@@ -111,6 +113,7 @@ class Attendant {
   live::NameWatch names_{process_.book, process_.nodes.front()};
   std::uint32_t fingerprint_tried_ = 0;
   bool told_of_disk_ = false;
+  bool told_of_lead_ = false;
   bool told_of_spool_ = false;
   bool told_of_unwritable_spool_ = false;
   bool told_of_end_ = false;

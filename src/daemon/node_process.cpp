@@ -145,6 +145,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().news = &news_;
     all.back().carriers = memory_.carrier_counters(node);
     all.back().clock = &memory_.control(node).clock;
+    all.back().last_lead = LeadKeeper(options_.folder, nodes_.front(), book_.epoch).read();
     if (options_.supervised) all.back().played_steps = &memory_.control(node).clock_offset;
   }
   return all;
@@ -290,9 +291,11 @@ live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
   const live::Timebase timebase(
       options_.supervised ? memory_.epoch() + now.wall - now.monotonic : book_.epoch, book_.time_scale);
   node::Sealer sealer(keys_.held());
+  const auto saved = LeadKeeper(options_.folder, nodes_.front(), book_.epoch).read();
+  const bool has_run = saved && saved->until > 0;
   const auto wait_left = [&] {
     // The pool has begun, whatever this host's clock says, and will tell the time.
-    const bool has_begun = !options_.supervised && attachment_->hears_pool(sealer);
+    const bool has_begun = !options_.supervised && (has_run || attachment_->hears_pool(sealer));
     // What was sent to a dead node is lost.
     runtime.discard();
     attachment_->discard();

@@ -35,6 +35,7 @@ struct NodeSetup {
   News* news = nullptr;
   /// Without it, the node starts at the timebase's time.
   node::AirClock* clock = nullptr;
+  std::optional<node::LastLead> last_lead = {};
   /// A rig's steps of the host's clock, which are for this node alone. Anyone may change it.
   const std::atomic<Nanos>* played_steps = nullptr;
   /// For the parts of a server, which have no `make`.
@@ -102,6 +103,7 @@ class HostedNode final : public node::Host {
   Nanos unread_time() const override { return std::max<Nanos>(now_ - own_time(read_until_), 0); }
   void step_clock(Nanos by) override;
   Nanos host_clock_lead() const override;
+  std::optional<node::LastLead> last_lead() const override { return setup_.last_lead; }
   Nanos steady_lead() const override { return offset_; }
   bool prefault() const override { return prefault_; }
 #ifdef RANPOOL_SANITIZED

@@ -27,4 +27,11 @@ class AirClock {
   std::atomic<Nanos> lead_ = 0;
 };
 
+/// What a node's disk tells it of the pool's time after a reboot. There is none while the pool is at its
+/// host's.
+struct LastLead {
+  Nanos lead = 0;   ///< of the pool's time over the host's clock
+  Nanos until = 0;  ///< the node did not run beyond this time of the pool
+};
+
 }  // namespace ranpool::node

@@ -67,6 +67,8 @@ class Host {
   virtual void step_clock(Nanos /*by*/) {}
   /// How far the host's real-time clock is ahead of this node's AirClock. Only a step of either changes it.
   virtual Nanos host_clock_lead() const { return 0; }
+  /// As of this life's start.
+  virtual std::optional<LastLead> last_lead() const { return std::nullopt; }
   /// How far this node's clock is ahead of one that nobody steps, so that spans can be measured across steps.
   virtual Nanos steady_lead() const { return 0; }
   /// Whether memory should be touched at start rather than on the slot path. The simulator says no.

@@ -35,6 +35,9 @@ constexpr std::size_t kCalledPerRound = 4;
 // After so many rounds, servers that are far behind a site will not come to it.
 constexpr int kRoundsUntilOutvoted = 10;
 
+// Servers get so many rounds to find a site that has kept the time, before another site starts a new one.
+constexpr int kRoundsForTheLastClock = 16;
+
 // A host whose clock says 1970 is further out than a pong can tell.
 constexpr Nanos kMostLead = kNever / 2 - kSitePeriod;
 
@@ -132,6 +135,7 @@ void ClockCheck::tick() {
   if (!is_set()) {
     if (has_taken_time_ || (asked_ != kNever && ticks_ < wait_ticks_)) return;
     ++rounds_unset_;
+    if (std::ranges::any_of(witnesses_, &Witness::has_answered)) ++rounds_answered_;
     if (!take_the_time()) ask();
   } else if (ticks_ >= period()) {
     ask();
@@ -183,8 +187,7 @@ bool ClockCheck::on_datagram(const node::Datagram& datagram) {
       // One to a datagram, so that an answer is never much larger than its question.
       return payload.size() == wire_size<Ping>() && for_each_entry<Ping>(payload, [&](const Ping& ping) {
                send(from, Pong{ping.asked, datagram.arrived, datagram.envelope.boot,
-                               std::clamp(context_.host.host_clock_lead(), -kMostLead, kMostLead),
-                               rounds_hosts_agreed_ > 0});
+                               std::clamp(advised_lead(), -kMostLead, kMostLead), rounds_hosts_agreed_ > 0});
              });
     }
     return type == Pong::kType &&
@@ -283,25 +286,55 @@ std::optional<Nanos> ClockCheck::median_of_set(Value value) const {
   return lower_median(leads, 1);
 }
 
-bool ClockCheck::take_the_time() {
-  std::optional<Nanos> lead = median_of_set(&Witness::lead);
-  if (!is_site_ && !(lead && is_upheld(*lead))) {
-    if (office_lead_ || !(lead && has_waited_for_others())) lead = office_lead_;
-    // Of two sites that differ, the later may be the right one.
-    for (const Witness& one : witnesses_) {
-      if (!lead && one.is_set && is_upheld(one.lead())) lead = one.lead();
-    }
-  } else if (!lead) {
-    std::array<Nanos, kWitnesses + 1> hosts{};
-    hosts.fill(kNever);
-    hosts.back() = host_lead_;
-    std::ranges::transform(witnesses_, hosts.begin(),
-                           [](const Witness& one) { return one.has_answered() ? one.host_lead() : kNever; });
-    // A time that far before slot 0 would leave the clock unset.
-    std::ranges::replace_if(
-        hosts, [&](Nanos host) { return !AirClock::is_set(context_.now + host); }, kNever);
-    lead = lower_median(hosts, has_long_been_unset() ? 2 : kLeastHosts);
+Nanos ClockCheck::advised_lead() {
+  const Nanos of_host = context_.host.host_clock_lead();
+  if (is_set() || !saved_) return of_host;
+  unset_since_ = std::min(unset_since_, context_.now);
+  // No further than needed, since it may be the host that was wrong, and has been mended.
+  return std::clamp(saved_->until - unset_since_, of_host, of_host + std::max<Nanos>(saved_->lead, 0));
+}
+
+std::optional<Nanos> ClockCheck::lead_by_sites() {
+  if (const auto median = median_of_set(&Witness::lead); median && is_upheld(*median)) return median;
+  if (office_lead_) return office_lead_;
+  // Of two sites that differ, the later may be the right one.
+  for (const Witness& one : witnesses_) {
+    if (one.is_set && is_upheld(one.lead())) return one.lead();
   }
+  if (rounds_answered_ < kRoundsUntilAbsent) return std::nullopt;
+  // The last site that runs may be all that knows the pool's time.
+  const Nanos saved = saved_ ? saved_->lead : 0;
+  std::optional<Nanos> latest;
+  for (const Witness& one : witnesses_) {
+    if (!saved_ || !one.is_set) continue;
+    const Nanos over_host = one.lead() - host_lead_;
+    if (is_near(over_host - std::clamp(over_host, std::min<Nanos>(saved, 0), std::max<Nanos>(saved, 0))))
+      latest = std::max(latest.value_or(kLongAgo), one.lead());
+  }
+  if (latest || !has_long_been_unset()) return latest;
+  // Nothing backs its clock, but its host can still second this one.
+  const auto seconds_host = [&](const Witness& one) {
+    return one.is_set && is_near(one.host_lead() - host_lead_);
+  };
+  return std::ranges::any_of(witnesses_, seconds_host) ? std::optional(advised_lead()) : std::nullopt;
+}
+
+std::optional<Nanos> ClockCheck::lead_by_hosts() {
+  if (saved_ && rounds_answered_ < kRoundsForTheLastClock) return std::nullopt;
+  std::array<Nanos, kWitnesses + 1> hosts{};
+  hosts.fill(kNever);
+  hosts.back() = advised_lead();
+  std::ranges::transform(witnesses_, hosts.begin(),
+                         [](const Witness& one) { return one.has_answered() ? one.host_lead() : kNever; });
+  // A time that far before slot 0 would leave the clock unset.
+  std::ranges::replace_if(
+      hosts, [&](Nanos host) { return !AirClock::is_set(context_.now + host); }, kNever);
+  return lower_median(hosts, has_long_been_unset() ? 2 : kLeastHosts);
+}
+
+bool ClockCheck::take_the_time() {
+  std::optional<Nanos> lead = is_site_ ? median_of_set(&Witness::lead) : lead_by_sites();
+  if (is_site_ && !lead) lead = lead_by_hosts();
   if (!lead) return false;
   if (!is_near(*lead - host_lead_)) context_.count(Counter::clock_moves);
   has_taken_time_ = join(*lead);
@@ -350,11 +383,6 @@ bool ClockCheck::is_only_site(NodeId site) const {
     if (members.of(NodeId::site(other)).is_out == (other == site.index())) return false;
   }
   return true;
-}
-
-// The last site that runs may be all that knows the pool's time.
-bool ClockCheck::has_waited_for_others() const {
-  return has_long_been_unset() && std::ranges::count_if(witnesses_, &Witness::has_answered) == 1;
 }
 
 // Those that are heard take turns, since some may be as wrong as this node.

@@ -22,6 +22,9 @@ namespace ranpool::protocol {
 /// upper node is believed alone, since it has the master key. A site is not, and `is_upheld` is the one vote
 /// that its word must pass. A site that is far ahead with nobody's support stands still until the pool is
 /// there.
+///
+/// A pool that runs far from its hosts' time has that on each node's disk, as a node::LastLead. After a
+/// reboot this bounds what one site may say, and keeps the hosts from advising a time that the pool has had.
 class ClockCheck {
  public:
   /// Between two rounds, but for those of a site that is at ease.
@@ -34,6 +37,10 @@ class ClockCheck {
   static constexpr Nanos kFar = 3 * kNear;
   /// How long most hosts must agree on a later time before the pool jumps to it, which cannot be undone.
   static constexpr Nanos kPatience = millis(1000);
+
+  static std::optional<node::LastLead> lead_to_save(Nanos lead, Nanos until) {
+    return std::abs(lead) <= kNear ? std::nullopt : std::optional(node::LastLead{lead, until});
+  }
 
   /// An upper node that `may_serve_any` site asks the others too while its own are silent.
   explicit ClockCheck(Context& context, bool may_serve_any = false);
@@ -106,7 +113,12 @@ class ClockCheck {
   /// Whether this node may move that far on what its witnesses have said in this round.
   bool is_upheld(Nanos lead) const;
   bool is_only_site(NodeId site) const;
-  bool has_waited_for_others() const;
+  /// How far ahead of this node's clock its host's is, or the time that it advises while the clock is unset.
+  Nanos advised_lead();
+  /// For a server or an upper node that has no time.
+  std::optional<Nanos> lead_by_sites();
+  /// For a site, while nobody has the time.
+  std::optional<Nanos> lead_by_hosts();
   void consider_as_second(NodeId node);
 
   Context& context_;
@@ -134,7 +146,10 @@ class ClockCheck {
   Nanos stepped_by_ = 0;         ///< then, which the clock shows only in the next turn
   Nanos last_lead_ = 0;          ///< of the majority, in the last round that had one
   bool has_taken_time_ = false;  ///< which shows only in the next turn
+  std::optional<node::LastLead> saved_ = context_.host.last_lead();
+  Nanos unset_since_ = kNever;
   std::int64_t rounds_unset_ = 0;
+  std::int64_t rounds_answered_ = 0;  ///< of those, by anybody
   int uneasy_rounds_ = 0;
   int rounds_hosts_agreed_ = 0;
   int rounds_far_ahead_ = 0;

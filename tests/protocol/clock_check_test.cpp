@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "support/fake_host.h"
-#include "support/open_bug.h"
 
 namespace ranpool::protocol {
 namespace {
@@ -60,14 +59,14 @@ class OneSitesWord : public testing::TestWithParam<Nanos> {
   void play(Nanos span) {
     for (const Nanos end = true_time + span; true_time < end; true_time += kSlotTime) {
       context.now = true_time - host.host_lead;
-      check.tick();
+      check->tick();
       for (const fake::Packet& sent : std::exchange(host.sent, {})) {
         if (sent.envelope.to != NodeId::site(0)) continue;
         const Nanos said = std::max(true_time, context.now) + GetParam();
         const Pong pong{sent.entries<Ping>().at(0).asked, said, host.boot()};
         const fake::Packet answer = fake::compose(settings, {sent.envelope.to}, context.self, said,
                                                   [&](Outbox& outbox) { outbox.add(pong); })[0];
-        check.on_datagram({answer.envelope, answer.messages(), context.now + micros(20)});
+        check->on_datagram({answer.envelope, answer.messages(), context.now + micros(20)});
       }
     }
   }
@@ -75,7 +74,7 @@ class OneSitesWord : public testing::TestWithParam<Nanos> {
   const Settings settings{.sites = 3, .servers = 3, .uppers = 1};
   fake::Host host;
   Context context{settings, NodeId::server(0), host, 4096, 0};
-  ClockCheck check{context};
+  std::optional<ClockCheck> check{context};
   Nanos true_time = millis(1000);
 };
 
@@ -89,9 +88,18 @@ TEST_P(OneSitesWord, GivesNoStartingServerAFarTime) {
   play(millis(900));
   EXPECT_LE(-host.host_lead, ClockCheck::kNear);
   play(millis(1100));
-  std::optional<test::OpenBug> bug;
-  if (GetParam() > ClockCheck::kNear) bug.emplace("S569");
   EXPECT_LE(-host.host_lead, ClockCheck::kNear);
+}
+
+TEST_P(OneSitesWord, CountsAtAStartingServerOnlyAsFarAsItsDiskBacksIt) {
+  for (const Nanos saved : {GetParam() / 2, GetParam()}) {
+    host.saved_lead = {saved, 0};
+    host.host_lead = true_time - node::AirClock().at(0);
+    check.emplace(context);
+    play(millis(2000));
+    const bool is_backed = saved == GetParam() || GetParam() <= ClockCheck::kNear;
+    EXPECT_EQ(node::AirClock::is_set(context.now), is_backed) << saved;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Clocks, OneSitesWord, testing::Values(millis(15), millis(86'400'000)));

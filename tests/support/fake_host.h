@@ -78,6 +78,7 @@ class Host final : public node::Host, private history::Recorder {
   Nanos time_in_turn() const override { return held_up; }
   void step_clock(Nanos by) override { host_lead -= by; }
   Nanos host_clock_lead() const override { return host_lead; }
+  std::optional<node::LastLead> last_lead() const override { return saved_lead; }
   bool prefault() const override { return false; }
   bool checks_invariants() const override { return has_invariants; }
   history::Recorder& history() override { return *this; }
@@ -89,6 +90,7 @@ class Host final : public node::Host, private history::Recorder {
   int slowdown = 1;   ///< jobs say that they took this many times their table's time
   Nanos held_up = 0;  ///< in the present turn
   Nanos host_lead = 0;
+  std::optional<node::LastLead> saved_lead;
   bool has_invariants = true;  ///< as of the node's start
   node::Disk* its_disk = nullptr;
   node::FolderId folder = 0;

@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include "protocol/clock_check.h"
 #include "rig/assembly/assembly.h"
 
 namespace ranpool::rig::sim {
@@ -56,6 +57,9 @@ void Machine::start() {
 
 // The node itself goes at the next start, since a tap may kill a machine in the middle of its sending.
 void Machine::kill() {
+  // A real node saves it each second, with a margin.
+  if (const Nanos lead = -host_clock_lead(); alive_ && node::AirClock::is_set(clock()))
+    last_lead_ = protocol::ClockCheck::lead_to_save(lead, clock());
   alive_ = paused_ = false;
   ++epoch_;
   alarm_ = kNever;

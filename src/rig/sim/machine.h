@@ -100,6 +100,7 @@ class Machine : public Actor, public Process, protected node::Host {
   Boot boot() const final { return boot_; }
   void step_clock(Nanos by) final { air_clock_.step(by); }
   Nanos host_clock_lead() const final { return host_offset_ - clock_offset(); }
+  std::optional<node::LastLead> last_lead() const final { return last_lead_; }
   Nanos steady_lead() const final { return clock_ - now(); }
   bool prefault() const final { return false; }
   // A planted bug is there for the checker to find.
@@ -143,6 +144,7 @@ class Machine : public Actor, public Process, protected node::Host {
 
   Nanos host_offset_ = 0;
   node::AirClock air_clock_;
+  std::optional<node::LastLead> last_lead_;
   Nanos clock_ = kLongAgo;  ///< the node's time in its latest turn
   Nanos timer_ = kNever;    ///< by the node's clock
   Nanos alarm_ = kNever;    ///< the earliest timer happening on the agenda
