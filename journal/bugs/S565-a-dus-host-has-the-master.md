@@ -1,6 +1,6 @@
 # S565: revoking a DU's site does not shut its host out
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that read 0.7.0 for places that act before a check.
 
@@ -8,13 +8,8 @@
 
 **Cause.** An upper node has `master`, and the store's credentials.
 
-**What a fix needs.**
+**Fix.** With `pool.dus: true`, a DU's upper node has [only its site's key](../du-keys.md), and servers take its word for that site alone. The store's credentials remain, as [S1100](S1100-a-du-can-write-the-store.md).
 
-1. A file `upper-N` with a key that is derived as a site's is, with its own count of revocations. It covers that node's datagrams with servers, which choose it by the envelope. Upper nodes never talk to each other.
-2. An upper node without `master` uses the files of its own sites. A DU has that file already.
-3. Servers check that the sender has the site, for `Confirm`, `Lacking`, `Receipt` and `Tenure`. They treat its word on lives, folders, settings and the time as a site's.
-4. It needs a way to take turns without the right to write the whole map.
+**Test.** `faults.revoking_a_dus_site_shuts_its_host_out` and the others in `test_du_keys.py`, `server.FaultyDu.*`, and `node.DusKey.SpeaksAsItsOwnUpperNodeAndToServersOnly`.
 
-The first two add a file and a command, which is a feature. Without the last two, they would promise more than they keep. Until then, a rotation shuts the host out, and `ranpool keys revoke` says so.
-
-**Test.** `faults.revoking_a_dus_site_shuts_its_host_out`, which is marked.
+**Cost.** A pool of DUs must set the key, and rotate once. A server reads the entries of each datagram from a DU's upper node twice, which was not timed.

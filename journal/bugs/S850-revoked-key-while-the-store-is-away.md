@@ -1,6 +1,6 @@
 # S850: a node that missed a revocation accepts the key until it reaches the store
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that read what the manual promises against 0.7.0.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A start waits only 250 ms for the store. This is what is left of [S561](S561-old-master-lets-a-key-in.md).
 
-**Fix.** None was tried, for lack of time. The node could serve no site until the store or a peer has told it of the revocations.
+**Fix.** A server or an upper node that starts heeds no site until the store or a peer with `master` has told it which keys are revoked. It asks each peer that it hears, every 5 ms, and only one that knows answers. It asks even if the store has answered, since that may have gone back, or be a folder of its own.
 
-**Test.** `faults.server_that_missed_a_revocation_refuses_that_key_without_the_store` is marked.
+The wait ends as soon as it reads the store or hears one such peer. A server already needed the store or an upper node to serve a site.
+
+**Test.** `faults.server_that_missed_a_revocation_refuses_that_key_without_the_store` and `servers_that_missed_a_revocation_serve_no_site_until_they_are_told`.
+
+**Cost.** Two new messages. A DU's upper node cannot tell, so with `pool.dus`, servers that all restart while etcd is away wait for it.

@@ -95,11 +95,15 @@ void revoke(const Options& options) {
   const std::set<NodeId> sites = nodes_named(options.sites, pool);
   change(options, [&](ops::KeyFile& master) {
     for (const NodeId site : sites) {
+      if (pool.settings.is_in_du(site))
+        throw InputError(fmt::format("{} has the key of site-{}: revoke that", site.name(), site.index()));
       if (site.kind() != NodeKind::kSite)
         throw InputError(site.name() + " has the master key: rotate that, from `ranpool keys stage` on");
       ++master.revoked[site.index()];
     }
   });
+  if (pool.settings.dus)
+    return fmt::print("A DU can write to the map's store too. Delete its etcd user, or end its mount.\n");
   for (const NodeId site : sites) warn_of_master_beside(site, pool.book);
 }
 

@@ -74,6 +74,12 @@ void check_sizes(const Deployment& deployment, const Values& values) {
          fmt::format("decoder.kind: tunable needs a fronthaul.compression of {} bits or more",
                      phy::kMinCombiningWidth));
   }
+  for (int site = 0; s.dus && site < s.sites; ++site) {
+    if (s.uppers != s.sites || s.upper_of_site(site) != site) {
+      fail(values, {"pool.dus", "pool.uppers"},
+           "with pool.dus, each site must have the upper node of its own number: set pool.uppers to sites");
+    }
+  }
   if (s.uppers > s.sites) {
     fail(values, {"pool.uppers"},
          fmt::format("{} upper nodes are more than the {} sites", s.uppers, s.sites));

@@ -93,8 +93,13 @@ live::PathProbe::Options Attachment::probe_options() const {
   // All of them together take a thousandth of the shared link at most. A round has the MTU twice.
   const double air_nanos =
       1000.0 * 2 * 8 * settings.mtu * static_cast<double>(on_this_side.size()) / settings.link_gbps;
+  std::vector<NodeId> peers = live::peers_of(*book_, self);
+  // Two DUs have no key in common.
+  std::erase_if(peers, [&](NodeId peer) {
+    return !settings.has_master(self) && !settings.has_master(peer) && peer.index() != self.index();
+  });
   return {.self = self,
-          .peers = live::peers_of(*book_, self),
+          .peers = std::move(peers),
           .server_queue = static_cast<std::uint8_t>(queues_of(settings, NodeId::server(0)) - 1),
           .full_bytes = settings.mtu - node::kIpUdpBytes,
           .multicast = book_->multicast.has_value(),

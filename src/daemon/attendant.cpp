@@ -95,8 +95,7 @@ Attendant::Attendant(const Process& process)
   watching_.emplace([this](bool /*last*/) { keep_watch(); });
   saving_.emplace([this](bool last) { look_after(last); });
   publish_keys();
-  if (const NodeKind kind = process.nodes.front().kind();
-      kind == NodeKind::kServer || kind == NodeKind::kUpper)
+  if (WithdrawalKeeper::is_for(process.nodes.front(), process.deployment.settings))
     withdrawals_.emplace(process.options.folder, process.keys, process.news);
   reading_keys_.emplace([this](bool last) {
     if (last) return;

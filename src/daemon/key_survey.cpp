@@ -46,9 +46,8 @@ void ask_all(std::vector<Process>& processes) {
 }
 
 /// Empty if it has the keys, and would have them after a restart.
-std::string fault_of(const Process& process, NodeId node, const ops::KeyFile& master) {
+std::string fault_of(const Process& process, NodeId node, const ops::KeyFile& file) {
   const ops::KeyClaim& claim = process.claims.at(node);
-  const ops::KeyFile file = node.kind() == NodeKind::kSite ? master.of_site(node.index()) : master;
   if (claim.refuses_file)
     return fmt::format("has version {}, and refuses its file: its log says why", claim.version);
   if (claim.digest != file.digest()) return fmt::format("has other keys, of version {}", claim.version);
@@ -71,10 +70,11 @@ std::optional<membership::PoolMap> try_pool_map(const std::filesystem::path& fol
 }
 
 /// As when the folder is a copy of the one that the hosts share.
-bool is_behind(const membership::PoolMap& pool_map, const std::vector<Process>& processes) {
+bool is_behind(const membership::PoolMap& pool_map, const std::vector<Process>& processes,
+               const protocol::Settings& settings) {
   return std::ranges::any_of(processes, [&](const Process& process) {
     // No site may hold up the rotation that shuts it out.
-    if (process.nodes.front().kind() == NodeKind::kSite) return false;
+    if (!settings.has_master(process.nodes.front())) return false;
     return std::ranges::any_of(
         process.claims, [&](const auto& claim) { return claim.second.map_version > pool_map.version(); });
   });
@@ -98,16 +98,17 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
   }
   ask_all(processes);
 
-  const bool knows_map = pool_map && !is_behind(*pool_map, processes);
+  const bool knows_map = pool_map && !is_behind(*pool_map, processes, settings);
   std::map<NodeId, std::string> behind;
   const auto note_silent = [&](NodeId node, const std::string& why) {
     if (!knows_map || pool_map->state(node) != membership::State::kOut) behind[node] = why;
   };
   for (const Process& process : processes) {
     for (const NodeId node : process.nodes) {
+      const ops::KeyFile file = settings.has_master(node) ? master : master.of_site(node.index());
       if (!process.claims.contains(node)) {
         note_silent(node, process.silence);
-      } else if (std::string fault = fault_of(process, node, master); !fault.empty()) {
+      } else if (std::string fault = fault_of(process, node, file); !fault.empty()) {
         behind[node] = std::move(fault);
       } else if (process.claims.at(node).configuration > settings.version) {
         behind[node] =

@@ -228,7 +228,8 @@ ops::KeyWatch keys_by_hand(const NodeOptions& options, const config::Deployment&
        .nodes = hosted_nodes(book, options.node),
        .site_count = deployment.settings.sites,
        .epoch = book.epoch,
-       .must_be_private = is_exposed});
+       .must_be_private = is_exposed,
+       .has_dus = deployment.settings.dus});
 }
 
 std::string describe_duration(const config::Deployment& deployment) {

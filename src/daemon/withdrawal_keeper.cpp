@@ -8,6 +8,8 @@ using membership::Millis;
 
 constexpr Millis kPatienceAtStart(250);
 constexpr Millis kBetweenLooks(1000);
+// The node may be waiting for the first answer.
+constexpr Millis kBetweenFirstTries(100);
 
 /// Returns whether the store has all of `text` by now.
 bool add_to(MapStore& store, const std::string& text, const std::stop_token& stop) try {
@@ -35,6 +37,9 @@ WithdrawalKeeper::WithdrawalKeeper(const std::filesystem::path& folder, ops::Key
         });
     tried.wait_until(end);
   }
+  if (!keys_.are_known)
+    news_.post(
+        {false, "it ignores the sites until the map's store or a peer has said which keys are revoked"});
 }
 
 bool WithdrawalKeeper::learn(MapStore& store, const std::stop_token& stop) try {
@@ -44,6 +49,8 @@ bool WithdrawalKeeper::learn(MapStore& store, const std::stop_token& stop) try {
          "its key file is old, and it refuses the keys in it that the pool has since revoked or retired. "
          "Copy the newest `master` to this host"});
   }
+  // Beside etcd, the folder has only what this host has seen.
+  if (&store == stores_.back().get()) keys_.are_known = true;
   return true;
 } catch (const std::exception&) {
   return false;
@@ -52,7 +59,8 @@ bool WithdrawalKeeper::learn(MapStore& store, const std::stop_token& stop) try {
 void WithdrawalKeeper::keep(MapStore& store, std::promise<void> first_try, const std::stop_token& stop) {
   bool has_learnt = learn(store, stop);
   first_try.set_value();
-  for (std::string saved; !stop.stop_requested(); membership::pause_for(kBetweenLooks, stop)) {
+  for (std::string saved; !stop.stop_requested();
+       membership::pause_for(has_learnt ? kBetweenLooks : kBetweenFirstTries, stop)) {
     has_learnt = has_learnt || learn(store, stop);
     if (const std::string text = keys_.withdrawals();
         has_learnt && text != saved && add_to(store, text, stop))

@@ -12,7 +12,11 @@ namespace ranpool::daemon {
 /// what those have when it starts. So a start with an old key file lets no revoked or retired key back in.
 class WithdrawalKeeper {
  public:
-  /// It waits for the stores, but only briefly, since a server needs none to start. `keys` and `news` outlive
+  static bool is_for(NodeId node, const protocol::Settings& settings) {
+    return node.kind() != NodeKind::kSwitch && settings.has_master(node);
+  }
+
+  /// It waits for the stores, but only briefly, since a peer can tell the node too. `keys` and `news` outlive
   /// it.
   WithdrawalKeeper(const std::filesystem::path& folder, ops::KeyWatch& keys, live::News& news);
 

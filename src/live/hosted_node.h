@@ -33,6 +33,7 @@ struct NodeSetup {
   std::uint64_t memory = 0;
   std::atomic<std::uint64_t>* memory_age = nullptr;
   News* news = nullptr;
+  node::Revocations* revocations = nullptr;
   /// Without it, the node starts at the timebase's time.
   node::AirClock* clock = nullptr;
   std::optional<node::LastLead> last_lead = {};
@@ -120,6 +121,7 @@ class HostedNode final : public node::Host {
   void log(bool is_trouble, const std::string& text) override {
     if (setup_.news != nullptr) setup_.news->post({is_trouble, text});
   }
+  node::Revocations* revocations() override { return setup_.revocations; }
   node::Disk* disk() override { return setup_.disk; }
 
  private:

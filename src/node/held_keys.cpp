@@ -8,6 +8,7 @@ void HeldKeys::replace(const Keyring& used, const Keyring& also_accepted) {
   const auto kept = [this](const Key& key) { return &*shared_->keys.insert(key).first; };
   Table table;
   if (used.pool) table.pool = {kept(*used.pool), also_accepted.pool ? kept(*also_accepted.pool) : nullptr};
+  table.has_dus = used.has_dus;
   table.site_count = used.sites.size();
   // The count goes on through a time with no key.
   for (const Pair& was : shared_->tables.empty() ? std::vector<Pair>() : this->table().sites)

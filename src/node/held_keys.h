@@ -32,6 +32,7 @@ class HeldKeys {
     const Table& now = table();
     return site < now.sites.size() ? now.sites[site] : Pair{};
   }
+  bool has_dus() const { return table().has_dus; }
   std::size_t site_count() const { return table().site_count; }
 
  private:
@@ -39,6 +40,7 @@ class HeldKeys {
     Pair pool;
     std::vector<Pair> sites;
     std::size_t site_count = 0;  ///< of those that have a key
+    bool has_dus = false;
   };
   /// Nothing is freed, since a reader may have been paused anywhere. A rotation leaves about 130 bytes a
   /// site.

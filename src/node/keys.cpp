@@ -65,7 +65,7 @@ Keyring Keyring::derive(const Key& master, int site_count) {
 
 Keyring Keyring::bound_to(std::int64_t epoch) const {
   const std::string label = "epoch " + std::to_string(epoch);
-  Keyring keys;
+  Keyring keys = *this;
   if (pool) keys.pool = derive_key(*pool, label);
   for (const auto& [site, key] : sites) keys.sites[site] = derive_key(key, label);
   return keys;

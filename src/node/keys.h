@@ -21,6 +21,7 @@ std::optional<Key> key_from_hex(std::string_view hex);
 struct Keyring {
   std::optional<Key> pool;
   std::map<int, Key> sites;
+  bool has_dus = false;  ///< upper node N then talks with the servers under the key of site N
 
   /// Every key of a network, as servers and upper nodes hold them.
   static Keyring derive(const Key& master, int site_count);

@@ -17,6 +17,7 @@
 namespace ranpool::node {
 
 class CarrierCounters;
+class Revocations;
 
 /// A datagram that is addressed to this node and passed its keyed check.
 struct Datagram {
@@ -88,6 +89,8 @@ class Host {
   virtual KnownMap& known_map() = 0;
   /// An upper node's. They outlive it.
   virtual Turns& turns() = 0;
+  /// Null where keys never change, or the node has only a site's. They outlive the node.
+  virtual Revocations* revocations() { return nullptr; }
   /// For a server's spool, if there is one. It outlives the node.
   virtual Disk* disk() { return nullptr; }
   /// For rare news that a counter cannot tell, since it names nodes.

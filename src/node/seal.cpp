@@ -24,9 +24,10 @@ Gmac::Tag tag_of(Gmac& subkey, const Nonce& nonce, Bytes datagram) {
 
 // An office node has two subkeys for each site that it talks with, one each way, and one for each other
 // office node. A site has its own, its upper node's, and those of up to six servers. Too few would only cost
-// time. An office node has room for sites that are added later.
+// time. An office node has room for sites that are added later. A DU's upper node talks with all servers.
 std::size_t subkeys_needed(const HeldKeys& keys) {
-  return keys.of_pool().used != nullptr ? 512 + keys.site_count() * 3 : 64 + keys.site_count() * 8;
+  return keys.of_pool().used != nullptr || keys.has_dus() ? 512 + keys.site_count() * 3
+                                                          : 64 + keys.site_count() * 8;
 }
 
 std::optional<Envelope> envelope_of_sealed(Bytes datagram) {
@@ -51,7 +52,14 @@ Sealer::Sealer(HeldKeys keys, std::shared_ptr<NonceSource> nonces)
     return {};
   }
   if (envelope.from.kind() == NodeKind::kSite) return keys_.of_site(envelope.from.index());
-  return envelope.to.kind() == NodeKind::kSite ? keys_.of_site(envelope.to.index()) : keys_.of_pool();
+  if (envelope.to.kind() == NodeKind::kSite) return keys_.of_site(envelope.to.index());
+  if (!keys_.has_dus()) return keys_.of_pool();
+  // The same holds for the upper node that shares that key.
+  const auto is_upper = [](NodeId node) { return node.kind() == NodeKind::kUpper; };
+  if (is_upper(envelope.also_to) || (is_upper(envelope.to) && (envelope.also_to || is_upper(envelope.from))))
+    return {};
+  if (is_upper(envelope.from)) return keys_.of_site(envelope.from.index());
+  return is_upper(envelope.to) ? keys_.of_site(envelope.to.index()) : keys_.of_pool();
 }
 
 Nonce Sealer::next_nonce() {

@@ -36,6 +36,8 @@ void add_key_metrics(const std::vector<KeyReport>& reports, std::vector<promethe
     metric.label = {{"kind", report.node.kind_name()}, {"node", report.node.name()}};
     metric.gauge.value = report.refuses_file ? 1 : 0;
     refused.metric.push_back(metric);
+    // The alert would compare its version with the master's.
+    if (report.is_its_sites) continue;
     metric.label.push_back({"digest", report.file.digest()});
     metric.gauge.value = static_cast<double>(report.file.version);
     versions.metric.push_back(metric);
@@ -51,7 +53,7 @@ bool KeyClaim::is_proven(NodeId node, const KeyFile& file, const node::Key& nonc
 std::string write_key_claims(const std::vector<KeyReport>& reports, std::uint32_t configuration,
                              std::int64_t map_version, const node::Key& nonce) {
   std::string page;
-  for (const auto& [node, file, refuses_file] : reports) {
+  for (const auto& [node, file, refuses_file, is_its_sites] : reports) {
     const KeyClaim claim{file.version, file.digest(), refuses_file, configuration, map_version};
     page += fmt::format("{} {}\n", line_of(node, claim), proof_of(node, claim, file, nonce));
   }

@@ -21,6 +21,7 @@ struct KeyReport {
   NodeId node;
   KeyFile file;
   bool refuses_file = false;
+  bool is_its_sites = false;
 };
 
 /// What a node says of them on that page. Anybody could, so a rotation goes only by what is proven.

@@ -21,7 +21,11 @@ void try_to_sync(const std::filesystem::path& path) {
 }  // namespace
 
 KeyWatch::KeyWatch(Options options) : options_(std::move(options)) {
-  for (const NodeId node : options_.nodes) sources_.push_back({node, read(node)});
+  for (const NodeId node : options_.nodes) {
+    const NodeId owner =
+        options_.has_dus && node.kind() == NodeKind::kUpper ? NodeId::site(node.index()) : node;
+    sources_.push_back({node, owner, read(owner)});
+  }
   for (const Source& source : sources_) withdrawals_.note(source.taken, source.taken);
   hold();
 }
@@ -53,17 +57,31 @@ bool KeyWatch::withdraw(const std::string& text) {
   return true;
 }
 
+KeyWatch::BySite KeyWatch::revoked() const {
+  const std::scoped_lock lock(mutex_);
+  return withdrawals_.without_them(sources_.front().taken).value_or(KeyFile{}).revoked;
+}
+
+bool KeyWatch::revoke(const BySite& sites) {
+  KeyFile master = reports().front().file;
+  master.revoked = sites;
+  KeyWithdrawals told(options_.epoch);
+  told.note(master, master);
+  return withdraw(told.text());
+}
+
 void KeyWatch::hold() {
   const std::scoped_lock lock(mutex_);
   node::Keyring used;
+  used.has_dus = options_.has_dus;
   node::Keyring also_accepted;
   const auto add_site = [&](int site, const KeyFile& file) {
     used.sites[site] = file.key;
     if (const auto other = file.also_accepted()) also_accepted.sites[site] = *other;
   };
   for (const Source& source : sources_) {
-    if (source.node.kind() == NodeKind::kSite) {
-      add_site(source.node.index(), source.taken);
+    if (source.owner.kind() == NodeKind::kSite) {
+      add_site(source.owner.index(), source.taken);
       continue;
     }
     const std::optional<KeyFile> master = withdrawals_.without_them(source.taken);
@@ -76,10 +94,10 @@ void KeyWatch::hold() {
 }
 
 bool KeyWatch::take_if_newer(Source& source) {
-  const std::filesystem::path file = key_file(options_.folder, source.node);
+  const std::filesystem::path file = key_file(options_.folder, source.owner);
   // A pipe gave its key once, and to open it again would wait for ever.
   if (std::error_code unknown; is_fifo(file, unknown)) return false;
-  KeyFile found = read(source.node);
+  KeyFile found = read(source.owner);
   if (found == source.taken) return false;
   // Another bare key is for the next start of the whole pool. The same version mends a copy of the wrong
   // file.
@@ -98,7 +116,7 @@ bool KeyWatch::take_if_newer(Source& source) {
 
 void KeyWatch::note_heard(NodeId node, std::int64_t datagrams) {
   for (Source& source : sources_) {
-    if (source.node != node || node.kind() != NodeKind::kSite) continue;
+    if (source.node != node || source.owner.kind() != NodeKind::kSite) continue;
     source.is_unproven = datagrams == source.heard;
     if (!source.heard) source.heard = datagrams;
   }
@@ -129,8 +147,9 @@ std::vector<KeyReport> KeyWatch::reports() const {
   const std::scoped_lock lock(mutex_);
   for (const Source& source : sources_) {
     const bool is_old =
-        source.node.kind() != NodeKind::kSite && withdrawals_.without_them(source.taken) != source.taken;
-    all.push_back({source.node, source.taken, is_old || !source.refusal.empty()});
+        source.owner.kind() != NodeKind::kSite && withdrawals_.without_them(source.taken) != source.taken;
+    all.push_back(
+        {source.node, source.taken, is_old || !source.refusal.empty(), source.owner != source.node});
   }
   return all;
 }

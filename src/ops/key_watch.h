@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "live/news.h"
 #include "node/held_keys.h"
+#include "node/revocations.h"
 #include "ops/key_file.h"
 #include "ops/key_report.h"
 #include "ops/key_withdrawals.h"
@@ -12,7 +13,7 @@
 namespace ranpool::ops {
 
 /// Keeps the keys of a process as its files have them.
-class KeyWatch {
+class KeyWatch final : public node::Revocations {
  public:
   struct Options {
     std::filesystem::path folder;
@@ -21,6 +22,7 @@ class KeyWatch {
     int site_count = 0;
     std::int64_t epoch = 0;
     bool must_be_private = false;
+    bool has_dus = false;
   };
 
   /// Throws InputError.
@@ -37,14 +39,17 @@ class KeyWatch {
   /// The pool now has so many sites. Another thread than that of `look` may say so, and waits for no disk.
   void cover(int site_count);
 
-  // For a server or an upper node, from any thread. The texts are those of KeyWithdrawals.
+  // For a node that has the master, from any thread. The texts are those of KeyWithdrawals.
   std::string withdrawals() const;
   /// Stops using those keys, whatever its file says. Returns whether the file has any of them.
   bool withdraw(const std::string& text);
+  BySite revoked() const override;
+  bool revoke(const BySite& sites) override;
 
  private:
   struct Source {
     NodeId node;
+    NodeId owner;  ///< of its file: itself, or the site of a DU's upper node
     KeyFile taken;
     std::string refusal = {};
     std::optional<std::int64_t> heard = {};  ///< as first noted under this file

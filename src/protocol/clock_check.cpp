@@ -196,8 +196,9 @@ bool ClockCheck::on_datagram(const node::Datagram& datagram) {
 }
 
 void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
-  if (pong.asker != context_.boot || asked_ == kNever || !is_plausible(slot_at(pong.arrived)) ||
-      !is_plausible(slot_at(pong.asked)) || !is_plausible(slot_at(pong.host_lead))) {
+  if (has_no_say(datagram.envelope.from) || pong.asker != context_.boot || asked_ == kNever ||
+      !is_plausible(slot_at(pong.arrived)) || !is_plausible(slot_at(pong.asked)) ||
+      !is_plausible(slot_at(pong.host_lead))) {
     return;
   }
   const Witness answer{datagram.envelope.from, datagram.envelope.sent - datagram.arrived,

@@ -53,6 +53,7 @@ class ClockCheck {
   /// For any datagram from a node that is seldom asked, or never. It may be a replay, so its sender is only
   /// asked.
   void overhear(const node::Datagram& datagram) {
+    if (has_no_say(datagram.envelope.from)) return;
     if (wants_second_ && datagram.envelope.from.kind() != NodeKind::kSite) [[unlikely]]
       consider_as_second(datagram.envelope.from);
     const Nanos sent = datagram.envelope.sent;
@@ -83,6 +84,8 @@ class ClockCheck {
     Nanos host_lead() const { return lead() + said.host_lead; }
   };
 
+  /// A DU has its site's vote, and no second one.
+  bool has_no_say(NodeId node) const { return context_.settings.is_in_du(node) && !is_site_; }
   bool is_set() const;
   Slot period() const;
   template <typename Entry>

@@ -51,7 +51,10 @@ bool Context::is_of_this_pool(const node::Envelope& envelope) const {
 }
 
 bool Context::accepts(const node::Datagram& datagram) {
-  if (is_of_this_pool(datagram.envelope)) return incarnations.is_current(*this, datagram);
+  if (is_of_this_pool(datagram.envelope)) {
+    return key_scope.covers(*this, datagram) && incarnations.is_current(*this, datagram) &&
+           !key_scope.exchange(*this, datagram);
+  }
   // It is of a later version of the configuration.
   if (may_be_behind() && datagram.envelope.fingerprint == fingerprint &&
       !has_node(settings, datagram.envelope.from))

@@ -5,6 +5,7 @@
 #include "protocol/edition.h"
 #include "protocol/incarnations.h"
 #include "protocol/invariant.h"
+#include "protocol/key_scope.h"
 #include "protocol/placement.h"
 #include "protocol/planted.h"
 #include "protocol/settings.h"
@@ -65,6 +66,7 @@ struct Context {
   node::Counters& counters;
   Arena arena;
   Incarnations incarnations;
+  KeyScope key_scope{host};
   Nanos now = kLongAgo;
 };
 

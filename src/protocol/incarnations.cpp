@@ -50,7 +50,8 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
     known = {.round = known.round + 1, .keying = envelope.keying};
   }
   const auto on_alive = [&](const Alive& alive) {
-    if (context.self.kind() == NodeKind::kSite && alive.asker == context.boot && alive.round == known.round)
+    if (!context.settings.has_master(context.self) && from.kind() != NodeKind::kSite &&
+        alive.asker == context.boot && alive.round == known.round)
       adopt(envelope);
   };
   // Heeded from any life, since the two may each be stale to the other.
@@ -98,7 +99,7 @@ void Incarnations::adopt(const node::Envelope& from) {
 
 void Incarnations::on_superseded(Context& context, const node::Envelope& from, const Superseded& said) {
   if (said.boot != context.boot || said.latest_boot == context.boot) return;
-  const bool is_from_site = from.from.kind() == NodeKind::kSite;
+  const bool is_from_site = !context.settings.has_master(from.from) && context.self.kind() != NodeKind::kSite;
   if (!is_from_site && said.retired != 0 && said.retired == context.host.folder_id())
     context.host.known_map().retire(context.self, said.retired);
   if (!is_from_site && (said.latest_life < context.host.life() || said.latest_life + 1 == 0)) return;

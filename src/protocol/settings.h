@@ -114,6 +114,7 @@ struct Settings {
   /// A number for each server's host. A server beyond its end has one of its own.
   std::vector<int> server_hosts;
   int uppers = 4;
+  bool dus = false;  ///< upper node N runs on the host of site N, and has only that site's key
   /// The upper node that each site is dealt to. Sites beyond its end are dealt in turn.
   std::vector<std::uint16_t> site_uppers;
   Policy policy = Policy::kPooled;
@@ -191,6 +192,9 @@ struct Settings {
   CarrierId carrier_of(UserId user) const { return user / users_per_carrier; }
   int site_of_carrier(CarrierId carrier) const { return static_cast<int>(carrier / carriers_per_site); }
   int site_of_user(UserId user) const { return static_cast<int>(user / users_per_site()); }
+  bool is_in_du(NodeId node) const { return dus && node.kind() == NodeKind::kUpper; }
+  /// Any other node's word counts for its own site alone.
+  bool has_master(NodeId node) const { return node.kind() != NodeKind::kSite && !is_in_du(node); }
   int upper_of_site(int site) const {
     return site < std::ssize(site_uppers) ? site_uppers[site] : site % uppers;
   }

@@ -28,6 +28,8 @@ Succession::Succession(const SiteLink::Shared& shared, const protocol::Placement
       boots_(shared.boots),
       seats_(seats),
       attendance_(context_, boots_, shared.servers) {
+  if (shared.context.settings.dus)
+    throw InputError("with pool.dus, an upper node has only its own site's key, so it cannot share storage");
   grow(placement);
 }
 

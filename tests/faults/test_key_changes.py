@@ -5,7 +5,7 @@ import shutil
 import socketserver
 import threading
 
-from harness import FaultTest, Node, Pool, now, open_bug, ranpool
+from harness import FaultTest, Node, Pool, now, ranpool
 from harness.growth import apply, expect_all_served, join, wanted
 from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys, rejected
 from harness.tools import REFUSED
@@ -79,7 +79,6 @@ class KeyChanges(FaultTest):
         self.assertEqual([rejected(node) for node in pool.nodes], [0] * len(pool.nodes))
         pool.judge()
 
-    @open_bug("S850")
     def test_server_that_missed_a_revocation_refuses_that_key_without_the_store(self) -> None:
         pool = self.with_own_keys(Pool(sites=2, etcd=True))
         server, stolen = pool.servers[0], pool.sites[1]
@@ -91,6 +90,21 @@ class KeyChanges(FaultTest):
         pool.until("it runs", server.metrics)
         pool.start(stolen)
         self.expect_unheard(pool, stolen)
+
+    def test_servers_that_missed_a_revocation_serve_no_site_until_they_are_told(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2, etcd=True))
+        stolen = pool.sites[1]
+        pool.kill(*pool.servers)
+        keys(pool, "revoke", stolen.name)
+        hand_out(pool, pool.upper)
+        pool.cut_from_etcd(*pool.servers)
+        heal = pool.cut(pool.servers, [pool.upper])
+        since = now()
+        pool.start()
+        pool.allow(0.2)
+        heal()
+        self.expect_unheard(pool, stolen)
+        self.assertEqual(stolen.count("pass", since=since), 0)
 
     def test_server_that_was_off_through_a_rotation_catches_up(self) -> None:
         pool = self.with_own_keys(Pool())

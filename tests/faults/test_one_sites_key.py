@@ -3,7 +3,7 @@
 import re
 import struct
 
-from harness import TIME_SCALE, FaultTest, Node, Pool, edit, now, open_bug
+from harness import TIME_SCALE, FaultTest, Node, Pool, edit, now
 from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys
 from harness.peer import SLOT_NS, Datagram, FaultySite, hand_to, id_of, tap
 from harness.system import ROOT
@@ -152,15 +152,3 @@ class OneSitesKey(FaultTest):
     def test_revoke_says_that_a_dus_host_has_the_master(self) -> None:
         pool = self.use(Pool(sites=2, uppers=2, dus=True))
         self.assertIn("--without site-1,upper-1", keys(pool, "revoke", "site-1").output)
-
-    @open_bug("S565")
-    def test_revoking_a_dus_site_shuts_its_host_out(self) -> None:
-        pool = Pool(servers=2, sites=2, uppers=2, dus=True)
-        site, upper = pool.sites[1], pool.uppers[1]
-        give_own_keys(site)
-        upper.keys = site.keys
-        copy_to(upper)
-        self.serving(pool)
-        keys(pool, "revoke", site.name)
-        pool.until("the servers know", lambda: all(one.metric("key_version") for one in pool.servers))
-        pool.expect("so is its upper node", lambda: "hears no server" in upper.get("/readyz")[1])

@@ -54,6 +54,30 @@ TEST_F(ChangingKeys, NeitherKeyOfASiteSpeaksForAnother) {
   }
 }
 
+TEST(DusKey, SpeaksAsItsOwnUpperNodeAndToServersOnly) {
+  Keyring all = Keyring::derive(random_key(), 2);
+  all.has_dus = true;
+  Sealer office(all);
+  const Key own = all.sites.at(0);
+  Sealer du(Keyring{.pool = own, .sites = {{0, own}, {1, own}}});
+  const auto passes = [&](NodeId from, NodeId to, NodeId also_to = {}) {
+    Buffer bytes(kEnvelopeBytes + kTagBytes);
+    write_envelope({from, to, also_to}, bytes);
+    return du.seal(bytes) && office.open(bytes);
+  };
+  const NodeId upper = NodeId::upper(0);
+  const NodeId other = NodeId::upper(1);
+  const NodeId server = NodeId::server(0);
+  EXPECT_TRUE(passes(upper, server, NodeId::server(1)));
+  EXPECT_FALSE(passes(other, server));
+  EXPECT_FALSE(passes(upper, other));
+  EXPECT_FALSE(passes(upper, server, other));
+  EXPECT_FALSE(passes(upper, NodeId::site(1)));
+  EXPECT_FALSE(passes(server, other));
+  EXPECT_FALSE(passes(server, upper, NodeId::server(1)));
+  EXPECT_FALSE(passes(server, NodeId::server(1), upper));
+}
+
 TEST_F(ChangingKeys, OnlyASendersFirstDatagramIsTriedWithTheWrongKey) {
   ASSERT_TRUE(ours.open(sealed(with_old, NodeId::site(0))));
   held.replace(old_keys, new_keys);

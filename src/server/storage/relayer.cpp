@@ -64,7 +64,8 @@ void Relayer::on_receipt(NodeId from, HeldBlock* block) {
 
 bool Relayer::on_datagram(const node::Datagram& datagram) {
   Upper& upper = uppers_[datagram.envelope.from.index()];
-  if (datagram.envelope.life < upper.life) return false;
+  // A DU's revoked key may have claimed the highest life that there is.
+  if (datagram.envelope.life < upper.life && !context_.settings.dus) return false;
   if (std::exchange(upper.life, datagram.envelope.life) != upper.life) {
     upper.forgotten.splice(upper.forgotten.end(), upper.old);
     upper.forgotten.splice(upper.forgotten.end(), upper.in_flight);

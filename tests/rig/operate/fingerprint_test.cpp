@@ -41,6 +41,7 @@ std::map<std::string, Change> changes() {
       {"pool.shards", {"3"}},
       {"pool.domains", {"4"}},
       {"pool.uppers", {"2"}},
+      {"pool.dus", {"true"}},
       {"pool.policy", {"fifo"}},
       {"pool.port_gbps", {"200"}},
       {"pool.silence_us", {"300"}},
@@ -93,7 +94,8 @@ class Fingerprint : public testing::Test {
 
 TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
   const std::map<std::string, Change> all = changes();
-  const form::Entries base = {{"sites", "6"}, {"pool.shards", "2"}, {"carrier.antennas", "2"}};
+  const form::Entries base = {
+      {"sites", "6"}, {"pool.uppers", "6"}, {"pool.shards", "2"}, {"carrier.antennas", "2"}};
   const Deployment any;
   deployment_keys(any, [&](std::string_view name, const auto&, const auto&) {
     // They count through what is read from the sheet, as the next test shows.

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "node/node.h"
+
+namespace ranpool::protocol {
+
+struct Context;
+
+/// The part of the gate that knows what a sender's key is good for.
+///
+/// A node that starts may have missed a revocation. So it heeds no site's key until the map's store or a peer
+/// with the master has told it of them. And a DU's upper node may speak to the servers only of its own site.
+class KeyScope {
+ public:
+  explicit KeyScope(node::Host& host) : revocations_(host.revocations()) {}
+
+  /// Before anything else is made of the datagram.
+  bool covers(Context& context, const node::Datagram& datagram) const;
+  /// For one from a present start. Returns whether it was about revocations, and so is not for the node.
+  bool exchange(Context& context, const node::Datagram& datagram);
+
+ private:
+  node::Revocations* revocations_;
+  std::map<NodeId, Nanos> asked_;
+};
+
+}  // namespace ranpool::protocol
