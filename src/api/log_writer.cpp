@@ -97,16 +97,17 @@ class LogWriter::Open {
   /// The arguments outlive it.
   Open(Log& log, const std::atomic<bool>& is_abandoned) : log_(log), is_abandoned_(is_abandoned) {}
 
-  /// Returns the ledgers. It writes all again under this claim: the last claimant's last batch may have come
-  /// so late that the next one would not find it, and would give its numbers to other records.
+  /// Returns the ledgers.
   std::map<int, std::vector<upper::Entry>> read() {
     Ledgers found;
-    log_.read([&](Bytes body) {
+    const bool has_log = log_.inherit([&](Bytes body) {
       unplayed_.empty() ? void(found.load(body)) : void(found.play(body));
       unplayed_.add(body);
     });
-    if (unplayed_.empty()) unplayed_.add(bytes_of(Snapshot{}));
-    log_.restart(unplayed_);
+    if (!has_log) {
+      unplayed_.add(bytes_of(Snapshot{}));
+      log_.restart(unplayed_);
+    }
     return found.by_site();
   }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstring>
 #include <optional>
 
@@ -65,11 +66,17 @@ void Batch::for_each(const std::function<void(Bytes body)>& visit) const {
   }
 }
 
+bool is_sequel(Bytes file) {
+  const Bytes magic = bytes_of(FileHead::kSequelMagic);
+  return file.size() >= magic.size() && std::ranges::equal(file.first(magic.size()), magic);
+}
+
 std::vector<Bytes> read_frames(Bytes file) {
   FileHead start;
   if (file.size() < sizeof start) throw InputError(fmt::format("it is cut short at byte {}", file.size()));
   std::memcpy(&start, file.data(), sizeof start);
-  if (start.magic != FileHead::kMagic) throw InputError("it does not begin as a log of this release does");
+  if (start.magic != FileHead::kMagic && !is_sequel(file))
+    throw InputError("it does not begin as a log of this release does");
 
   std::vector<Bytes> bodies;
   std::size_t end = sizeof start;

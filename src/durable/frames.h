@@ -13,6 +13,8 @@ namespace ranpool::durable {
 
 struct FileHead {
   static constexpr std::array<char, 8> kMagic = {'R', 'A', 'N', 'P', 'L', 'O', 'G', '1'};
+  /// Of a log that goes on from another file, which its first frame names.
+  static constexpr std::array<char, 8> kSequelMagic = {'R', 'A', 'N', 'P', 'S', 'E', 'Q', '1'};
 
   std::array<char, 8> magic = kMagic;
   std::uint64_t salt = 0;  ///< random, so that no block's bytes can pass for a frame
@@ -44,6 +46,7 @@ class Batch {
 /// The bodies of a log's frames, up to a torn tail. Throws InputError with the cause if it is damaged. The
 /// first frame is synced before the file gets its name, so there is one.
 std::vector<Bytes> read_frames(Bytes file);
+bool is_sequel(Bytes file);
 
 template <typename T>
 Bytes bytes_of(const T& value) {

@@ -6,12 +6,14 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <random>
 #include <set>
 #include <thread>
 #include <utility>
 
 #include "base/error.h"
+#include "history/digest.h"
 #include "live/durable_file.h"
 
 namespace ranpool::durable {
@@ -39,12 +41,18 @@ struct Listing {
       if (!is(kUnfinished)) highest_claim = std::max<std::uint64_t>(highest_claim, number);
     }
   }
-  bool has_log_below(std::uint64_t number) const { return !logs.empty() && *logs.begin() < number; }
+  bool has_log_below(std::uint64_t number, std::uint64_t but) const {
+    return std::ranges::any_of(logs, [&](std::uint64_t log) { return log < number && log != but; });
+  }
 
   std::set<std::uint64_t> all;
   std::set<std::uint64_t> logs;
   std::uint64_t highest_claim = 0;
 };
+
+/// The size of a claim whose earlier logs are gone. A sequel's is another, since a crash may leave its base
+/// beside the log that has taken its place.
+std::uintmax_t mark_for(std::uint64_t base) { return base == 0 ? 1 : 2; }
 
 /// It counts the time for which the host is suspended too.
 std::chrono::nanoseconds since_boot() {
@@ -71,6 +79,16 @@ std::vector<std::uint8_t> read_whole(const File& file) {
     bytes.resize(size + got);
   }
   return bytes;
+}
+
+InputError damaged(const fs::path& log, std::string_view cause) {
+  return InputError(fmt::format("the log {} is damaged: {}", log.string(), cause));
+}
+
+std::vector<Bytes> bodies_of(const fs::path& log, Bytes bytes) try {
+  return read_frames(bytes);
+} catch (const InputError& error) {
+  throw damaged(log, error.what());
 }
 
 std::vector<std::uint8_t> seal_for(std::uint64_t salt, std::uint64_t offset) {
@@ -107,15 +125,17 @@ Log::Log(fs::path folder) : folder_(std::move(folder)) {
   claimed_at_ = since_boot();
   close(made);
   sync_folder(folder_);
-  // A node that fails with a log tries again and again. Those claims are void now, and made no log.
   const Listing listing(folder_);
   for (const std::uint64_t earlier : listing.all) {
-    if (earlier >= claim_ || listing.logs.contains(earlier)) continue;
-    for (const std::string_view kind : {kUnfinished, kClaim}) fs::remove(path_of(earlier, kind));
+    if (earlier >= claim_) break;
+    // From here on, no earlier claimant can put another file in the place of the one that this one reads.
+    fs::remove(path_of(earlier, kUnfinished));
+    // A node that fails with a log tries again and again. Those claims are void now, and made no log.
+    if (!fs::exists(path_of(earlier, kLog))) fs::remove(path_of(earlier, kClaim));
   }
 }
 
-void Log::read(const std::function<void(Bytes body)>& visit) const {
+std::optional<Log::Found> Log::read_latest() const {
   // An earlier claimant removes a log once its own has taken that one's place, so a listing may miss both, or
   // name one that has gone. Two that agree have neither fault.
   std::set<std::uint64_t> logs;
@@ -129,34 +149,66 @@ void Log::read(const std::function<void(Bytes body)>& visit) const {
     if (std::optional<File> opened = open_if_there(path_of(*logs.rbegin(), kLog)))
       file.emplace(std::move(*opened));
   }
-  if (logs.empty()) return;
-  std::error_code absent;
-  if (fs::file_size(path_of(*logs.rbegin(), kClaim), absent) == 1 &&
-      Listing(folder_).has_log_below(*logs.rbegin())) {
-    throw InputError(fmt::format(
-        "a backup has been unpacked beside the later log {}, and the program's own files may go with "
-        "either. Empty the folder and restore it again, or remove the logs with lower numbers",
-        path_of(*logs.rbegin(), kLog).string()));
-  }
-  const auto damaged = [&](std::string_view cause) {
-    return InputError(
-        fmt::format("the log {} is damaged: {}", path_of(*logs.rbegin(), kLog).string(), cause));
-  };
-  if (!file) throw damaged("it cannot be opened");
-  const std::vector<std::uint8_t> bytes = read_whole(*file);
+  if (logs.empty()) return std::nullopt;
+  if (!file) throw damaged(path_of(*logs.rbegin(), kLog), "it cannot be opened");
+  Found found{*logs.rbegin(), read_whole(*file)};
   // Its writer may have died before it did.
   file->sync();
-  std::vector<Bytes> bodies;
-  try {
-    bodies = read_frames(bytes);
-  } catch (const InputError& error) {
-    throw damaged(error.what());
+  return found;
+}
+
+std::vector<std::uint8_t> Log::read_base(const Base& base) const {
+  const std::optional<File> file = open_if_there(path_of(base.claim, kLog));
+  std::vector<std::uint8_t> bytes = file ? read_whole(*file) : std::vector<std::uint8_t>();
+  bytes.resize(std::min(bytes.size(), base.bytes));
+  if (history::digest(bytes) == base.digest) return bytes;
+  check_claim();
+  throw InputError(
+      fmt::format("the log {} is missing, damaged or from another backup, and a later one goes on from it. "
+                  "Empty the folder, and restore all files of one backup",
+                  path_of(base.claim, kLog).string()));
+}
+
+void Log::refuse_backup_beside(std::uint64_t latest, std::uint64_t base) const {
+  std::error_code absent;
+  if (fs::file_size(path_of(latest, kClaim), absent) != mark_for(base) ||
+      !Listing(folder_).has_log_below(latest, base))
+    return;
+  throw InputError(fmt::format(
+      "a backup has been unpacked beside the later log {}, and the program's own files may go with "
+      "either. Empty the folder and restore it again, or remove the logs with lower numbers{}",
+      path_of(latest, kLog).string(), base == 0 ? "" : fmt::format(" but {}{}", base, kLog)));
+}
+
+bool Log::inherit(const std::function<void(Bytes body)>& visit) {
+  const std::optional<Found> latest = read_latest();
+  if (!latest) return false;
+  const fs::path path = path_of(latest->claim, kLog);
+  std::vector<Bytes> bodies = bodies_of(path, latest->bytes);
+  Base base;
+  std::vector<std::uint8_t> of_base;
+  Batch sequel;
+  if (is_sequel(latest->bytes)) {
+    if (bodies.front().size() != sizeof base) throw damaged(path, "it names no earlier log");
+    std::memcpy(&base, bodies.front().data(), sizeof base);
+    // It has only the few notes of starts that came to nothing.
+    for (const Bytes body : bodies) sequel.add(body);
+    of_base = read_base(base);
+    const std::vector<Bytes> earlier = bodies_of(path_of(base.claim, kLog), of_base);
+    bodies.insert(bodies.erase(bodies.begin()), earlier.begin(), earlier.end());
+  } else {
+    const Bytes counted(latest->bytes.data(), std::to_address(bodies.back().end()));
+    base = {latest->claim, counted.size(), history::digest(counted)};
+    sequel.add(bytes_of(base));
   }
+  refuse_backup_beside(latest->claim, is_sequel(latest->bytes) ? base.claim : 0);
   try {
     for (const Bytes body : bodies) visit(body);
   } catch (const Unreadable&) {
-    throw damaged("it has a record of no known form");
+    throw damaged(path, "it has a record of no known form");
   }
+  begin(sequel, base.claim);
+  return true;
 }
 
 void Log::check_claim() const {
@@ -168,7 +220,7 @@ void Log::check_claim() const {
   if (!fs::exists(folder_)) refuse("has been restored or removed");
   const Listing listing(folder_);
   if (listing.highest_claim > claim_) refuse("has been claimed by another process");
-  bool is_own = fs::exists(path_of(claim_, kClaim)) && !(is_alone_ && listing.has_log_below(claim_));
+  bool is_own = fs::exists(path_of(claim_, kClaim)) && !(is_alone_ && listing.has_log_below(claim_, base_));
   if (is_own && file_) {
     // Only this very log has this seal, and no backup of it has a seal that came later.
     const std::optional<File> named = open_if_there(path_of(claim_, kLog));
@@ -199,10 +251,13 @@ void Log::seal() {
   end_ += sizeof(FrameHead);
 }
 
-void Log::restart(Batch& batch) {
+void Log::restart(Batch& batch) { begin(batch, 0); }
+
+void Log::begin(Batch& batch, std::uint64_t base) {
   check_claim();
   std::random_device random;
-  const FileHead head{.salt = std::uint64_t{random()} << 32 | random()};
+  const FileHead head{.magic = base == 0 ? FileHead::kMagic : FileHead::kSequelMagic,
+                      .salt = std::uint64_t{random()} << 32 | random()};
   const Bytes bytes = batch.place(head.salt, sizeof head, 0);
   File file(path_of(claim_, kUnfinished), File::Mode::kReplace);
   file.write(0, bytes_of(head));
@@ -217,6 +272,7 @@ void Log::restart(Batch& batch) {
   }
   sync_folder(folder_);
   file_.emplace(std::move(file));
+  if (std::exchange(base_, base) != base) is_alone_ = false;
   salt_ = head.salt;
   end_ = sizeof head + bytes.size();
   seal();
@@ -228,12 +284,13 @@ void Log::restart(Batch& batch) {
 void Log::remove_earlier() {
   for (const std::uint64_t earlier : Listing(folder_).all) {
     if (earlier >= claim_) break;
+    if (earlier == base_) continue;
     // In this order, since its claimant may be about to rename the first to the second.
     for (const std::string_view kind : {kUnfinished, kLog, kClaim}) fs::remove(path_of(earlier, kind));
   }
   sync_folder(folder_);
   std::error_code error;
-  fs::resize_file(path_of(claim_, kClaim), 1, error);
+  fs::resize_file(path_of(claim_, kClaim), mark_for(base_), error);
   if (error) {
     check_claim();
     throw fs::filesystem_error("cannot write the claim", path_of(claim_, kClaim), error);

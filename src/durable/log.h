@@ -15,6 +15,9 @@ namespace ranpool::durable {
 /// only to `N.log`, and looks for a higher number after each sync. So whatever it calls synced, the next one
 /// reads, and no lock is held that a paused process could keep. `N.claim` gets a byte once all earlier logs
 /// are gone, so one that is there later has come from a backup.
+///
+/// Until its first `restart`, a claimant's log is a sequel: it names the earlier log that it has read, its
+/// base, and how much of that counts. The base is kept meanwhile.
 class Log {
  public:
   /// Makes it if need be. Throws InputError.
@@ -24,10 +27,11 @@ class Log {
   /// Claims the folder.
   explicit Log(std::filesystem::path folder);
 
-  /// Visits the bodies that earlier claimants have left. A later claimant may find fewer or more, unless
-  /// `restart` has written them again. Throws InputError, with the file's name, if they are damaged, if
-  /// `visit` throws Unreadable, or if a backup has been unpacked beside them.
-  void read(const std::function<void(Bytes body)>& visit) const;
+  /// Visits the bodies that earlier claimants have left, and makes just those the start of its own log. The
+  /// last one's last batch may come so late that only some readers find it. Returns false if there is no log.
+  /// Throws InputError, with the file's name, if they are damaged, if `visit` throws Unreadable, or if a
+  /// backup has been unpacked beside them.
+  bool inherit(const std::function<void(Bytes body)>& visit);
   struct Unreadable : std::exception {};
 
   /// These return once it is synced, and throw ReplacedError if the claim is void. The first puts a new log,
@@ -46,6 +50,21 @@ class Log {
  private:
   static constexpr std::chrono::milliseconds kLease{5};
 
+  /// A sequel's first frame.
+  struct Base {
+    std::uint64_t claim = 0;  ///< 0 for none
+    std::uint64_t bytes = 0;
+    std::uint64_t digest = 0;  ///< of those
+  };
+  struct Found {
+    std::uint64_t claim = 0;
+    std::vector<std::uint8_t> bytes;
+  };
+
+  std::optional<Found> read_latest() const;
+  std::vector<std::uint8_t> read_base(const Base& base) const;
+  void refuse_backup_beside(std::uint64_t latest, std::uint64_t base) const;
+  void begin(Batch& batch, std::uint64_t base);
   std::filesystem::path path_of(std::uint64_t claim, std::string_view kind) const;
   void seal();
   void remove_earlier();
@@ -54,7 +73,8 @@ class Log {
   std::uint64_t claim_ = 0;
   std::chrono::nanoseconds claimed_at_{};
   std::chrono::nanoseconds lease_end_{};
-  bool is_alone_ = false;  ///< it has removed all earlier logs
+  std::uint64_t base_ = 0;
+  bool is_alone_ = false;  ///< it has removed all earlier logs but that one
   std::optional<history::File> file_;
   std::uint64_t salt_ = 0;
   std::uint64_t first_end_ = 0;

@@ -15,7 +15,6 @@
 #include "base/random.h"
 #include "durable/faulty_storage.h"
 #include "durable/frames.h"
-#include "support/open_bug.h"
 #include "support/temp_dir.h"
 
 namespace ranpool {
@@ -553,8 +552,49 @@ TEST_F(Durable, StartsWithNoRoomForACopyOfItsLog) {
     for (const fs::directory_entry& file : fs::directory_iterator(folder)) used += file.file_size();
     return call != FaultyStorage::Call::kRead && used > room ? ENOSPC : 0;
   });
-  const test::OpenBug bug("H801");
   EXPECT_NO_THROW(Life{folder});
+}
+
+void start_in_vain(const fs::path& folder) {
+  Listener listener;
+  DurableApplication refused(folder, listener);
+  read_ledger(refused);
+}
+
+TEST_F(Durable, FindsNoBatchThatLandedAfterAnEarlierStartHadRead) {
+  Image early;
+  {
+    Life life(folder);
+    life.save(2);
+    early = read();
+    life.save(3);
+  }
+  const Image late = read();
+  write(folder / "1.log", early);
+  for (int starts = 0; starts < 3; ++starts) start_in_vain(folder);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder), {}), 4);
+  write(folder / "1.log", late);
+  EXPECT_EQ(Life(folder).next, 2);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder), {}), 2);
+}
+
+TEST_F(Durable, RefusesALogThatGoesOnFromOneThatIsGoneOrOlder) {
+  Image older;
+  {
+    Life life(folder);
+    life.save(2);
+    older = read();
+    life.save(3);
+  }
+  const Image whole = read();
+  start_in_vain(folder);
+  const auto is_refused = ThrowsMessage<InputError>(HasSubstr("1.log is missing"));
+  fs::remove(folder / "1.log");
+  EXPECT_THAT([&] { const Life life(folder); }, is_refused);
+  write(folder / "1.log", older);
+  EXPECT_THAT([&] { const Life life(folder); }, is_refused);
+  write(folder / "1.log", whole);
+  EXPECT_EQ(Life(folder).next, 5);
 }
 
 TEST_F(Durable, WorksWhereAFolderCannotBeSynced) {
