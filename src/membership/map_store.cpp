@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "base/error.h"
+#include "live/durable_file.h"
 #include "membership/document.h"
 #include "membership/etcd_store.h"
 #include "membership/file_store.h"
@@ -81,8 +82,15 @@ Stores open_stores(const std::filesystem::path& folder, const protocol::Settings
   const auto own = [&](const char* extension) {
     return node ? std::make_shared<FileStore>(folder / (node.name() + extension)) : nullptr;
   };
+  const auto long_retired = [folder, epoch = settings.epoch](NodeId of,
+                                                             node::FolderId id) -> std::unique_ptr<MapStore> {
+    const std::string name = std::to_string(epoch) + '-' + of.name() + '-' + text_of_id(id);
+    if (has_etcd(folder)) return open_etcd(folder, "/retired/" + name);
+    if (create_directory(folder / kRetiredFolder)) live::sync_folder(folder);
+    return std::make_unique<FileStore>(folder / kRetiredFolder / name);
+  };
   return {open_store(folder), open_turn_store(folder, settings), own(kKnownFoldersExtension),
-          own(".adoptions")};
+          own(".adoptions"), long_retired};
 }
 
 protocol::Revision configuration_named(const MapStore::Stored& map, std::int64_t epoch) try {

@@ -14,6 +14,7 @@ namespace ranpool::membership {
 inline constexpr const char* kMapFile = "pool-map.json";
 inline constexpr const char* kTurnsFile = "pool-turns.json";
 inline constexpr const char* kConfigurationFile = "pool-config.json";
+inline constexpr const char* kRetiredFolder = "pool-retired";
 inline constexpr const char* kKnownFoldersExtension = ".folders";
 inline constexpr const char* kEtcdFile = "etcd.yaml";
 /// Several times what the largest pool needs.
@@ -56,6 +57,8 @@ struct Stores {
   std::shared_ptr<MapStore> turns;
   std::shared_ptr<MapStore> folders = {};    ///< a node's own, for its KnownFolders
   std::shared_ptr<MapStore> adoptions = {};  ///< and its UsedAdoptions
+  /// Opens the record of one retired folder that the map has no more room for. It may be empty.
+  std::function<std::unique_ptr<MapStore>(NodeId, node::FolderId)> long_retired = {};
 };
 /// The last two are DIR/NODE.folders and DIR/NODE.adoptions, if a `node` is given.
 Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId node = {});

@@ -28,7 +28,7 @@ constexpr std::string_view name_of(State state) { return kStateNames.at(static_c
 class PoolMap {
  public:
   using Retired = std::map<NodeId, std::vector<node::FolderId>>;  ///< each node's oldest first
-  /// For each node, so that none can make the map grow without end.
+  /// For each node, so that none can make the map grow without end. Earlier ones go to Stores::long_retired.
   static constexpr std::size_t kMostRetired = 16;
 
   /// `settings` outlives it.

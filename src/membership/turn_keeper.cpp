@@ -67,14 +67,36 @@ bool TurnKeeper::write(TurnBook book, const std::stop_token& stop) {
   return true;
 }
 
-void TurnKeeper::place(const Folders& folders, PoolMap& map, TurnBook& book) const {
+bool TurnKeeper::is_long_retired(NodeId node, node::FolderId folder, const PoolMap& map,
+                                 const std::stop_token& stop) const {
+  const auto listed = map.retired().find(node);
+  return listed != map.retired().end() && listed->second.size() >= PoolMap::kMostRetired &&
+         stores_.long_retired && stores_.long_retired(node, folder)->read(stop).text;
+}
+
+void TurnKeeper::keep_dropped(const PoolMap& before, const PoolMap& after,
+                              const std::stop_token& stop) const {
+  for (const auto& [node, folders] : before.retired()) {
+    for (const node::FolderId folder : folders) {
+      if (after.is_retired(node, folder) || !stores_.long_retired) continue;
+      // If another writer comes first, it has written the same.
+      const auto record = stores_.long_retired(node, folder);
+      record->replace(record->read(stop), "retired\n", stop);
+    }
+  }
+}
+
+void TurnKeeper::place(const Folders& folders, PoolMap& map, TurnBook& book,
+                       const std::stop_token& stop) const {
   known_.restore(map, book);
   for (const auto& [node, folder] : folders) {
     const auto last = entered_.find(node);
     if (folder == 0 || map.is_retired(node, folder) || (last != entered_.end() && last->second == folder))
       continue;
     node::FolderId& entered = book.folders.try_emplace(node, folder).first->second;
-    if (entered != folder) map.retire(node, std::exchange(entered, folder));
+    if (entered == folder) continue;
+    // One that was retired long ago is listed again, so that it learns of it.
+    map.retire(node, is_long_retired(node, folder, map, stop) ? folder : std::exchange(entered, folder));
   }
 }
 
@@ -82,7 +104,7 @@ std::optional<PoolMap> TurnKeeper::replace_folders(const Folders& folders, const
                                                    const std::stop_token& stop) const {
   const Folders as_read = book.folders;
   PoolMap after = map;
-  place(folders, after, book);
+  place(folders, after, book, stop);
   if (after == map && known_.are(as_read)) return after;
   book.folders = as_read;
   // Read after the book, so it has retired whatever the book's folders replaced.
@@ -91,7 +113,8 @@ std::optional<PoolMap> TurnKeeper::replace_folders(const Folders& folders, const
   // A write would name a configuration that the restored store does not have, until it is applied again.
   if (has_forgotten(before) && configuration_named(stored, settings_->epoch) < settings_->revision())
     return std::nullopt;
-  place(folders, after, book);
+  place(folders, after, book, stop);
+  keep_dropped(before, after, stop);
   if (after == before || stores_.map->replace(stored, after.json(), stop)) return after;
   book.folders = as_read;
   return std::nullopt;

@@ -30,7 +30,11 @@ class TurnKeeper {
   void read(const std::stop_token& stop);
   bool write(TurnBook book, const std::stop_token& stop);
   /// Retires in `map` those that they replace, and notes them in `book`.
-  void place(const Folders& folders, PoolMap& map, TurnBook& book) const;
+  void place(const Folders& folders, PoolMap& map, TurnBook& book, const std::stop_token& stop) const;
+  bool is_long_retired(NodeId node, node::FolderId folder, const PoolMap& map,
+                       const std::stop_token& stop) const;
+  /// Records the retired folders that only the first map lists.
+  void keep_dropped(const PoolMap& before, const PoolMap& after, const std::stop_token& stop) const;
   /// The same, and stores the map. Returns it, unless another writer came first. `book` is then as it was.
   std::optional<PoolMap> replace_folders(const Folders& folders, const PoolMap& map, TurnBook& book,
                                          const std::stop_token& stop) const;

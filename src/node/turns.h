@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -9,6 +10,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace ranpool::node {
 
@@ -37,8 +39,12 @@ using LedgerNames = std::map<int, std::uint64_t>;
 
 /// `ranpool pool adopt`: these may take the next turn though they are not the latest.
 struct Adoption {
-  std::uint64_t id = 0;      ///< random, and 0 for none
-  LedgerNames ledgers = {};  ///< 0 is whichever that node starts with
+  /// In place of a name: whichever ledger the node starts with, and whichever but an empty one.
+  static constexpr std::uint64_t kAnyLedger = 0;
+  static constexpr std::uint64_t kAnyBackup = 1;
+
+  std::uint64_t id = 0;  ///< random, and 0 for none
+  LedgerNames ledgers = {};
   bool operator==(const Adoption&) const = default;
 };
 
@@ -57,10 +63,10 @@ struct Turn {
   /// `ranpool pool accept`.
   void accept() { accepted = pages; }
   /// `ranpool pool adopt`. If the node has been refused with a ledger that is not empty, it is about that
-  /// one.
+  /// one. An empty one may only lack its mount, so it has to be refused first.
   void adopt(int upper, std::uint64_t id) {
     adoption.id = id;
-    adoption.ledgers[upper] = refused.contains(upper) ? refused.at(upper) : 0;
+    adoption.ledgers[upper] = refused.contains(upper) ? refused.at(upper) : Adoption::kAnyBackup;
   }
   bool operator==(const Turn&) const = default;
 };
@@ -78,8 +84,17 @@ class Turns {
     std::map<int, FolderId> folders;  ///< of the sites that the node has heard last
   };
 
+  /// The operator has said that the pool is new until that air time.
+  explicit Turns(Nanos new_until = kNever) : new_until_(new_until) {}
+
   // For the upper node.
 
+  /// Whether the store has no turn at all, though the time for the pool's first start is over.
+  bool may_be_wiped(Nanos now) const {
+    const std::scoped_lock lock(lock_);
+    return now > new_until_ && stored_ &&
+           std::ranges::all_of(*stored_, [](const auto& entry) { return entry.second.number == 0; });
+  }
   /// As last read. Nothing until the store has answered in this life.
   std::optional<Turn> stored(int site) const {
     const std::scoped_lock lock(lock_);
@@ -150,6 +165,7 @@ class Turns {
   }
 
  private:
+  const Nanos new_until_;
   mutable std::mutex lock_;
   std::optional<BySite> stored_;
   Wishes wishes_;

@@ -19,7 +19,7 @@ std::size_t Ledger::room_in(const Application& application, const protocol::Sett
   const std::size_t most = application.most_entries();
   if (most == Application::kEntriesAsNeeded) return std::max(enough, Application::kUsualEntries);
   // A place's floor and its last span are never erased.
-  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 3) {
+  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 4) {
     throw InputError(fmt::format("the application's most_entries is {}, and a site of {} places needs {}",
                                  most, places, enough));
   }
@@ -64,6 +64,8 @@ void Ledger::load(Key key, const Line& line) {
   if (const auto* head = std::get_if<Head>(&line)) {
     head_ = *head;
     head_key_ = key;
+  } else if (const auto* left = std::get_if<LeftTurns>(&line)) {
+    left_turns_ = {*left, key};
   } else if (const auto* run = std::get_if<Run>(&line)) {
     runs_[run->id] = {*run, key};
   } else if (const auto* part = std::get_if<RollPart>(&line)) {
@@ -169,6 +171,19 @@ void Ledger::note_behind(Head::Behind how) {
   Head head = head_;
   head.behind = std::max(head.behind, how);
   set_head(head);
+}
+
+bool Ledger::has_left_turn(std::uint64_t value) const {
+  return value != 0 && left_turns_ && std::ranges::count(left_turns_->line.values, value) > 0;
+}
+
+void Ledger::leave_turn(std::uint64_t value) {
+  if (value == 0 || has_left_turn(value)) return;
+  if (!left_turns_) left_turns_ = {{}, take_key()};
+  auto& values = left_turns_->line.values;
+  std::shift_right(values.begin(), values.end(), 1);
+  values.front() = value;
+  write(left_turns_->key, left_turns_->line);
 }
 
 const Run* Ledger::run(RunId id) const {

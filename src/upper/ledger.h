@@ -39,6 +39,9 @@ class Ledger {
   const Head& head() const { return head_; }
   void set_head(const Head& head);
   void note_behind(Head::Behind how);
+  /// As LeftTurns.
+  bool has_left_turn(std::uint64_t value) const;
+  void leave_turn(std::uint64_t value);
 
   /// Null if the ledger does not know it. Only the last kMostRuns are kept.
   const Run* run(RunId id) const;
@@ -161,6 +164,7 @@ class Ledger {
   std::size_t most_entries_;
   Head head_;
   std::optional<Key> head_key_;
+  std::optional<Keyed<LeftTurns>> left_turns_;
   std::map<RunId, Keyed<Run>> runs_;
   std::vector<BootTag> roll_;
   std::map<std::size_t, Key> roll_keys_;  ///< by first server

@@ -94,8 +94,15 @@ struct Span {
   bool moves_cursor() const { return kind != Kind::kLate && kind != Kind::kFloor; }
 };
 
+/// Values that the head gave up when the map's store did not have them, the latest first. A store that has
+/// gone back may come forward again, and then have one.
+struct LeftTurns {
+  std::array<std::uint64_t, 5> values = {};
+  constexpr auto fields() { return std::tie(values); }
+};
+
 /// The index is stored, so add only at the end.
-using Line = std::variant<Head, Run, RollPart, Span>;
+using Line = std::variant<Head, Run, RollPart, Span, LeftTurns>;
 
 Entry entry_of(int site, std::uint32_t key, const Line& line);
 /// Throws InputError unless the entry is as `entry_of` made it for that site.

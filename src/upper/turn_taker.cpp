@@ -1,5 +1,7 @@
 #include "upper/turn_taker.h"
 
+#include <fmt/core.h>
+
 #include "base/random.h"
 
 namespace ranpool::upper {
@@ -14,13 +16,14 @@ TurnTaker::TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, n
 bool TurnTaker::is_latest(const node::Turn& stored) const {
   const Head& head = ledger_.head();
   return stored.value == head.last_turn || stored.value == head.next_turn || stored.value == inherited_ ||
-         stored.number < head.turn || stored.number == 0;
+         ledger_.has_left_turn(stored.value) || stored.number < head.turn || stored.number == 0;
 }
 
 bool TurnTaker::is_adopted(const node::Turn& stored) const {
   const auto named = stored.adoption.ledgers.find(context_.self.index());
   return !has_turn_ && named != stored.adoption.ledgers.end() &&
-         (named->second == 0 || named->second == inherited_);
+         (named->second == node::Adoption::kAnyLedger || named->second == inherited_ ||
+          (named->second == node::Adoption::kAnyBackup && !is_empty()));
 }
 
 node::PageNames TurnTaker::tick(const node::PageNames& pages) {
@@ -82,6 +85,13 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
 
 // The store learns first which ledger it was, so that an `adopt` which follows is about that one.
 void TurnTaker::refuse(const node::Turn& stored) {
+  if (is_empty() && stored.adoption.ledgers.contains(context_.self.index()) &&
+      !stored.refused.contains(context_.self.index())) {
+    context_.host.log(
+        true, fmt::format("the ledger of site-{} is empty, and `ranpool pool adopt` was for a backup. Mount "
+                          "the storage, or if the ledger is gone for good, run that command again",
+                          ledger_.site()));
+  }
   node::Turn noted = stored;
   noted.refused[context_.self.index()] = inherited_;
   is_stale_ = drawn_ > 0 || noted == stored;
@@ -101,6 +111,21 @@ void TurnTaker::publish(const node::Turn& stored) {
 void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   Head head = ledger_.head();
   if (!is_ours) head.behind = ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack;
+  if (is_empty() && context_.host.turns().may_be_wiped(context_.now)) {
+    head.behind = Head::Behind::kBeganEmpty;
+    context_.host.log(
+        true,
+        fmt::format("neither the application nor the map's store knows site-{}, and the pool's new_until_ns "
+                    "has passed. If this is its first start, nothing is lost: run `ranpool pool accept DIR`",
+                    ledger_.site()));
+  }
+  if (is_ours && stored.value != head.next_turn) {
+    // Unless this life has seen the swap succeed, either may be the one that a store has.
+    const bool is_confirmed = drawn_ > 0 && current_ == head.next_turn;
+    const bool has_gone_back = stored.value != head.last_turn;
+    if (has_gone_back && !is_confirmed) ledger_.leave_turn(head.last_turn);
+    if (has_gone_back || is_confirmed || drawn_ == 0) ledger_.leave_turn(head.next_turn);
+  }
   head.turn = std::max(head.turn, stored.number);
   // Another ledger gave that one, to whichever host it heard.
   if (stored.warrant > head.warrant || !is_ours) head.warrant = std::max(head.warrant, stored.warrant) | 1;

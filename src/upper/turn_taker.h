@@ -28,6 +28,7 @@ class TurnTaker {
  private:
   enum class Step : std::uint8_t { kIdle, kSaving, kSwapping, kRefusing };
 
+  bool is_empty() const { return inherited_ == 0 && ledger_.is_blank(); }
   bool is_adopted(const node::Turn& stored) const;
   void refuse(const node::Turn& stored);
   void publish(const node::Turn& stored);

@@ -1,6 +1,6 @@
 """Nodes follow the map again soon after etcd is back, whatever became of their connections."""
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.host import Host
 from harness.system import ROOT, spawn
 
@@ -38,7 +38,6 @@ class EtcdMoves(FaultTest):
         pool.until("all lack the map", lambda: all(node.metric("map_unreachable") for node in pool.nodes))
         serve_until_all_follow(new)
 
-    @open_bug("H908")
     def test_etcd_starts_once_without_its_data(self) -> None:
         pool = self.serving(Pool(etcd=True))
         assert pool.etcd

@@ -69,8 +69,7 @@ class Accept(FaultTest):
         pool.until("it delivers", lambda: upper.metric("delivered_total") > 50)
         pool.stop(upper)
         shutil.rmtree(storage / "site-0")
-        pool.adopt()
-        pool.start()
+        self.assertTrue(pool.start_adopting())
         pool.until("it pages", lambda: upper.metric("ledgers_behind"))
         self.assertEqual(pool.stop(upper), [1])
 
@@ -134,3 +133,18 @@ class Adopt(FaultTest):
         self.assertNotIn("upper-1 may go on", pool.command("adopt").output)
         pool.adopt(standby)
         pool.expect("it takes them once it is named", lambda: standby.metric("sites_held") == 2)
+
+    def test_adopt_admits_an_empty_ledger_only_once_that_was_refused(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        upper = pool.upper
+        pool.stop(upper)
+        shutil.copy(upper.ledgers, "backup")
+        self.assertFalse(pool.start_adopting())
+        pool.stop(upper)
+        upper.ledgers.unlink()
+        pool.adopt(upper)
+        expect_refusal(pool, upper)
+        self.assertIn("Mount the storage", upper.log())
+        shutil.copy("backup", upper.ledgers)
+        self.assertFalse(pool.start_adopting())
+        pool.expect("it pages", lambda: upper.metric("ledgers_behind"))

@@ -241,7 +241,7 @@ class UpperFailover(FaultTest):
         pool.stop(*pool.running())
         storage.rename(pool.folder / "lost")
         storage.mkdir()
-        pool.adopt()
+        self.assertTrue(pool.start_adopting())
         pool.start()
         pool.add(pool.site)
         pool.expect("it pages", pool.pages)

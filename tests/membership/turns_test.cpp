@@ -1,5 +1,4 @@
 #include "membership/store_fixture.h"
-#include "support/open_bug.h"
 
 namespace ranpool::membership {
 namespace {
@@ -86,7 +85,7 @@ TEST_P(TurnsTest, AThreadGrantsWishesAndShowsTheOperatorsFlags) {
     turns.swap(0, {{number, number}, next});
     ASSERT_TRUE(eventually([&] { return turns.stored(0) == next; }));
   }
-  const Turn adopted{.number = 20, .value = 20, .adoption = {7, {{1, 0}}}};
+  const Turn adopted{.number = 20, .value = 20, .adoption = {7, {{1, node::Adoption::kAnyBackup}}}};
   update_turns(*open_turn_store(folder.path(), settings), settings,
                [](TurnBook& book) { book.turns.at(0).adopt(1, 7); });
   EXPECT_TRUE(eventually([&] { return turns.stored(0) == adopted; }));
@@ -244,8 +243,8 @@ TEST_P(TurnsTest, OneSiteCannotMakeTheMapGrowWithoutEnd) {
 TEST_P(TurnsTest, AHostFromManyReplacementsAgoRetiresNobody) {
   Player upper(settings, folder, kUpper);
   for (node::FolderId id = 1; id <= 20; ++id) upper.hear_site(id);
-  upper.hear_site(1);
-  const test::OpenBug bug("H851");
+  Player(settings, folder, kUpper).hear_site(1);
+  EXPECT_TRUE(Player(settings, folder, kSite, 1).is_retired());
   EXPECT_FALSE(stored().is_retired(kSite, 20));
 }
 

@@ -318,6 +318,27 @@ TEST_F(Turns, AStoreThatHasGoneBackStopsNobody) {
   EXPECT_GE(stage.turns[1].number, number);
 }
 
+TEST_F(Turns, AStoreThatGoesBackAndForthStopsNobody) {
+  decltype(stage.turns) other;
+  for (int round = 0; round < 8; ++round) {
+    std::swap(stage.turns, other);
+    if (round % 3 == 2) restart_upper();
+    pass(millis(5));
+    ASSERT_EQ(counter(Counter::replaced), 0) << round;
+  }
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+}
+
+TEST_F(Turns, AStoreThatWasOneTurnBackStopsNobodyOnceTheNewerIsPutBack) {
+  auto other = stage.turns;
+  restart_upper();
+  for (int round = 0; round < 2; ++round) {
+    std::swap(stage.turns, other);
+    pass(millis(5));
+  }
+  EXPECT_EQ(counter(Counter::replaced), 0);
+}
+
 TEST_F(Turns, ARunningNodeStopsOnceAnotherLedgerHasTheTurn) {
   stage.turns[1] = {stage.turns[1].number + 1, 7};
   pass(millis(2));

@@ -57,6 +57,8 @@ class PlayedPool : public testing::Test {
   /// Puts the application's storage back. With no run recorded since, the store cannot tell.
   void restore(const decltype(fake::Application::ledgers)& backup) {
     stage.application.ledgers = backup;
+    // An empty one has to be refused first.
+    if (backup.empty()) restart_upper();
     for (auto& [site, turn] : stage.turns) turn.adopt(kUpper.index(), 1);
     restart_upper();
   }
