@@ -11,9 +11,13 @@ constexpr Slot kToStart = slot_at(millis(500));
 // A node that misses most servers cannot tell whether they are down, or the pool is split. If it is split,
 // the other side has taken this one's sites by then, which shows it.
 constexpr Slot kToShowASplit = slot_at(millis(100));
-constexpr Slot kBetweenTurns = slot_at(millis(30'000));
-// One that runs takes a turn meanwhile.
-constexpr Slot kApartFor = kBetweenTurns + slot_at(millis(5000));
+constexpr Slot kBetweenFirstTurns = slot_at(millis(30'000));
+
+// A dead server beside a dead upper node looks like a split, and may stay so. That is 108 turns in a year.
+Slot between_turns(Slot split_for) { return std::max(kBetweenFirstTurns, split_for / 8); }
+
+// One that runs takes a turn meanwhile, though it may have counted the split from a little earlier.
+Slot apart_for(Slot so_far) { return between_turns(so_far * 3 / 2) + slot_at(millis(5000)); }
 
 }  // namespace
 
@@ -43,10 +47,16 @@ void Attendance::on_stored(const node::Turn& before, const node::Turn& now) {
   if (now.holder.boot == 0) return;
   Upper& holder = uppers_[now.holder.upper];
   holder.shares_storage = true;
-  if (now.holder.upper == context_.self.index() || now.value == before.value) return;
+  const bool is_own = now.holder.upper == context_.self.index();
+  // The node that has lost the site counts the split from here.
+  if (is_own && now.holder != before.holder) split_for_ = 0;
+  if (is_own || now.value == before.value) return;
   // A turn that it took before it died would have been in an earlier read.
-  if (holder.awaited_read <= last_read_ || boots_.now() < holder.apart_until)
-    holder.apart_until = boots_.now() + kApartFor;
+  if (boots_.now() >= holder.apart_until) {
+    if (holder.awaited_read > last_read_) return;
+    holder.apart_since = boots_.now();
+  }
+  holder.apart_until = boots_.now() + apart_for(boots_.now() - holder.apart_since);
 }
 
 Slot Attendance::patience() const { return hears_most_ ? kGoneAfter : kToShowASplit; }
@@ -90,7 +100,8 @@ void Attendance::tick(bool has_read_store, std::uint64_t read) {
     return its.shares_storage && (fit_for_ == 0 || its.absence >= kGoneAfter);
   };
   const bool may_be_split = hears_any_ && !hears_all_ && std::ranges::any_of(uppers_, is_missed);
-  is_turn_due_ = may_be_split && ++split_for_ % kBetweenTurns == 0;
+  is_turn_due_ = may_be_split && ++since_turn_ >= between_turns(split_for_);
+  if (is_turn_due_) split_for_ += std::exchange(since_turn_, 0);
   const protocol::Pulse pulse{static_cast<std::uint16_t>(has_read_store ? answering : 0)};
   for (int server = 0; server < std::ssize(servers_); ++server) {
     if ((boots_.now() + server) % slot_at(protocol::Pulse::kPeriod) == 0 && !boots_.is_idle(server))

@@ -26,8 +26,8 @@ class Attendance {
   void tick(bool has_read_store, std::uint64_t read);
 
   bool hears_any() const { return hears_any_; }
-  /// In this slot, to show the other side of a split that this node runs. Never in a whole pool, since etcd
-  /// keeps every revision.
+  /// In this slot, to show the other side of a split that this node runs. Never in a whole pool, and ever
+  /// more rarely, since etcd keeps every revision.
   bool is_turn_due() const { return is_turn_due_; }
   /// For how many slots it has been fit to take sites.
   Slot fit_for() const { return fit_for_; }
@@ -45,8 +45,9 @@ class Attendance {
     bool vouches = false;               ///< for this node
   };
   struct Upper {
-    Slot absence = 0;                         ///< below 0 for one that may still be starting
-    Slot apart_until = 0;                     ///< it runs, among servers that this node does not hear
+    Slot absence = 0;      ///< below 0 for one that may still be starting
+    Slot apart_until = 0;  ///< it runs, among servers that this node does not hear
+    Slot apart_since = 0;
     std::uint64_t awaited_read = UINT64_MAX;  ///< of the store, the first since it fell silent
     bool shares_storage = false;
   };
@@ -61,7 +62,10 @@ class Attendance {
   std::vector<Upper> uppers_;
   std::uint64_t last_read_ = 0;
   Slot fit_for_ = 0;
-  Slot split_for_ = 0;  ///< all the slots in which the pool may have been split
+  // The slots in which the pool may have been split: from when it last took a site to its last turn, and
+  // since.
+  Slot split_for_ = 0;
+  Slot since_turn_ = 0;
   bool is_turn_due_ = false;
   bool hears_all_ = false;
   bool hears_any_ = false;

@@ -21,8 +21,10 @@ class Refusal {
   /// Returns whether it is the first since the node last served the site.
   bool note_failure(node::Term term, const Words& words, Slot now, bool is_stall) {
     // A node may resume each time, and fail only later.
-    if (now - at_ > 2 * kLongestTruce) failures_ = stalls_ = 0;
-    rest_ = is_stall ? patience() : 0;
+    if (now - at_ > rest_ + 2 * kLongestTruce) failures_ = stalls_ = 0;
+    if (failures_ == 0) since_ = now;
+    // Each try writes to the store, which may keep every revision. So they grow rare: under 500 in a year.
+    rest_ = std::max(is_stall ? patience() : 0, (now - since_) / 32);
     doublings_ = std::min(failures_++, kMostDoublings);
     stalls_ += is_stall ? 1 : 0;
     at_ = now;
@@ -58,7 +60,8 @@ class Refusal {
   node::Term term_ = 0;  ///< in which it failed
   Words words_;
   Slot at_ = 0;
-  Slot rest_ = 0;  ///< after a stall, so that the other nodes come first
+  Slot since_ = 0;  ///< the first of these failures
+  Slot rest_ = 0;   ///< the least pause. After a stall, the other nodes thus come first
   int failures_ = 0;
   int doublings_ = 0;
   int stalls_ = 0;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "support/stage.h"
+#include "upper/refusal.h"
 
 namespace ranpool::upper {
 namespace {
@@ -168,6 +169,17 @@ TEST_F(Heirs, TheHalvesOfASplitPoolDoNotTakeSitesFromEachOther) {
   EXPECT_THAT(after(millis(1500), Counter::sites_taken_over), ElementsAre(2, 0, 0));
   stage.passes = {};
   EXPECT_THAT(after(millis(600)), ElementsAre(2, 1, 1));
+}
+
+TEST(Refusal, TriesGrowRareWhileAFailureLasts) {
+  constexpr Slot kSecond = slot_at(millis(1000));
+  Refusal refusal;
+  int tries = 0;
+  for (Slot now = 0; now < kSecond * 86'400 * 365; now += kSecond) {
+    if (!refusal.bars({}, now, false)) refusal.note_failure(++tries, {}, now, false);
+  }
+  EXPECT_LT(tries, 500);
+  EXPECT_FALSE(refusal.bars({.version = 1}, kSecond * 86'400 * 365, false));
 }
 
 TEST_F(Heirs, ANodeThatAloneMissesMostServersLosesItsSitesOnce) {
