@@ -111,7 +111,9 @@ void TurnTaker::publish(const node::Turn& stored) {
 void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   Head head = ledger_.head();
   if (!is_ours) head.behind = ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack;
-  if (is_empty() && context_.host.turns().may_be_wiped(context_.now)) {
+  // Its own clock is unset until it serves.
+  const Nanos host_time = context_.now + context_.host.host_clock_lead();
+  if (is_empty() && context_.host.turns().may_be_wiped(host_time)) {
     head.behind = Head::Behind::kBeganEmpty;
     context_.host.log(
         true,
