@@ -86,7 +86,6 @@ class UnprovenExceptions(FaultTest):
             heal()
             pool.serve()
 
-    @open_bug("L848")
     def test_adopt_for_a_backup_admits_no_empty_mount(self) -> None:
         pool = self.serving(Pool())
         upper, backup = pool.upper, pool.upper.ledgers.read_bytes()
