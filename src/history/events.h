@@ -30,6 +30,7 @@ struct Attempt {
 
   int layers() const { return 1 + more_layers; }
   bool held_back = false;  ///< it had waited for the site's credit, which counts as one refusal
+  Nanos stretch = 0;       ///< as in ru::Outcome. Releases before 0.7.1 have 0
 };
 
 /// Server: it has the block in memory, and keeps it until the upper layers confirm it.
@@ -201,8 +202,15 @@ struct Served {
 
 /// Any node's runtime: it ran over 250 us behind its schedule during this time.
 struct Late {
+  static constexpr int kSitesEach = 64;
+
   Nanos from = 0;
   Nanos to = 0;
+  /// The switch's: a bit for each site from `first_site` on whose packets it held up. With none it may have
+  /// been any site's, as with packets between servers, and in releases before 0.7.1.
+  std::uint64_t sites = 0;
+  std::uint16_t first_site = 0;
+  bool is_uplink = false;  ///< the packets came from those sites
 };
 
 /// Where one node's events go. One thread at a time calls it, and no call allocates. In service none blocks.

@@ -66,7 +66,7 @@ void fields(auto& io, StoredAttempt& e) {
              e.first_try, e.clock_offset);
   io.word(e.digest);
   for (Nanos* time : {&e.t, &e.samples_sent, &e.created}) io.time_near(e.slot, *time);
-  io.last_numbers(e.gives_up, e.more_layers, e.held_back);
+  io.last_numbers(e.gives_up, e.more_layers, e.held_back, e.stretch);
 }
 void fields(auto& io, Hold& e) {
   io.numbers(e.user, e.seq, e.t);
@@ -111,7 +111,10 @@ void fields(auto& io, Air& e) {
 }
 void fields(auto& io, Asked& e) { io.numbers(e.slot); }
 void fields(auto& io, Served& e) { io.numbers(e.slot, e.site, e.begins); }
-void fields(auto& io, Late& e) { io.numbers(e.from, e.to); }
+void fields(auto& io, Late& e) {
+  io.numbers(e.from, e.to);
+  io.last_numbers(e.sites, e.first_site, e.is_uplink);
+}
 void fields(auto& io, PlaysLoss& e) { io.numbers(e.start); }
 void fields(auto& io, LostPacket& e) { io.numbers(e.site, e.slot); }
 void fields(auto& io, Start& e) { io.numbers(e.life, e.previous_life, e.previous_last_act); }

@@ -29,6 +29,7 @@ struct Outcome {
   /// It was refused for memory, and will be until the block at its user's mark has passed or is given up.
   bool waits_for_mark = false;
   bool in_part = false;  ///< as protocol::Verdict::in_part, of its first NACK
+  Nanos stretch = 0;     ///< of a missed one: how much later than usual its server let its samples leave
 };
 
 /// Whether a user may start the block with this number. One that may not leaves, or its count would run into

@@ -389,13 +389,17 @@ Nanos Uplink::capture(OpenSlot& open) {
   return due;
 }
 
-Nanos Uplink::send(OpenSlot& open) {
-  const Nanos now = context_.now;
-  if (open.early.done() && open.stream.done()) return kNever;
+std::pair<Nanos, Nanos> Uplink::sending_time(const OpenSlot& open) const {
   // The link has no room for a late grant to make up for the time that it missed within the slot.
   const Nanos missed = std::max<Nanos>(-open.window.start, 0) * open.late_bytes / open.granted_bytes;
   const Nanos start = slot_end(open.slot) + open.window.start + missed;
-  const Nanos end = start + open.window.length * context_.timing.samples_window / kSlotTime;
+  return {start, start + open.window.length * context_.timing.samples_window / kSlotTime};
+}
+
+Nanos Uplink::send(OpenSlot& open) {
+  const Nanos now = context_.now;
+  if (open.early.done() && open.stream.done()) return kNever;
+  const auto [start, end] = sending_time(open);
   const Nanos early_end =
       std::max(start + (end - start) * static_cast<std::int64_t>(open.early.bytes()) / open.granted_bytes,
                slot_end(open.slot));
@@ -428,7 +432,11 @@ void Uplink::tell_limit(OpenSlot& open) {
 void Uplink::close(OpenSlot& open) {
   std::size_t sent = 0;
   bool answered = false;
+  const Nanos usual_end = slot_end(open.slot) + context_.timing.samples_window;
+  const Nanos stretch =
+      open.granted_bytes > 0 ? std::max<Nanos>(sending_time(open).second - usual_end, 0) : 0;
   for (Attempt& attempt : open.attempts) {
+    attempt.outcome.stretch = stretch;
     if (!attempt.ended) end(attempt, attempt.outcome.end, attempt.outcome.t);
     if (attempt.outcome.samples_sent == kNever) continue;
     ++sent;

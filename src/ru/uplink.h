@@ -83,6 +83,8 @@ class Uplink {
   /// These do what is due, and return when there is more to do.
   Nanos foresee(OpenSlot& open);
   Nanos capture(OpenSlot& open);
+  /// When the first and the last of the granted samples are to leave.
+  std::pair<Nanos, Nanos> sending_time(const OpenSlot& open) const;
   Nanos send(OpenSlot& open);
   Nanos advance(OpenSlot& open);
   void take_ack(OpenSlot& open, Attempt& attempt, const Ack& ack);

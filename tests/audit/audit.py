@@ -67,7 +67,10 @@ def take_node_line(line: record.Line, setting: record.Setting, found: Findings) 
     if line["ev"] == "start":
         setting.lives.add((node, line["life"]))
     elif line["ev"] == "late":
-        setting.late.setdefault(node, []).append((line["from_us"], line["to_us"]))
+        bits = int(line.get("sites", "0"), 16)
+        held_up = [f"{node}/site-{line['first_site'] + bit}" for bit in range(64) if bits >> bit & 1]
+        for name in held_up or [node]:
+            setting.late.setdefault(name, []).append((line["from_us"], line["to_us"]))
     elif line["ev"] in ("note", "resume"):
         pass
     elif node == "switch" and line["ev"] in ("plays_loss", "lost_packet"):

@@ -10,6 +10,10 @@ COPY_US = 40
 STANDBY_SHARE, PARTNER_SHARE = 0.24, 0.35
 
 
+def held_in_switch(setting: Setting, site: str) -> list[tuple[float, float]]:
+    return setting.late.get("switch", []) + setting.late.get(f"switch/{site}", [])
+
+
 class Delays:
     """One node's delays. Those that only meet stay apart, since they are of different steps."""
 
@@ -43,7 +47,7 @@ class Delays:
 class RigDelay:
     def __init__(self, setting: Setting, site: str) -> None:
         self.setting = setting
-        self.site, self.switch = (Delays(setting.late.get(node, [])) for node in (site, "switch"))
+        self.site, self.switch = Delays(setting.late.get(site, [])), Delays(held_in_switch(setting, site))
 
     def lost(self, *, begins: float, due: float, turn: float, ends: float) -> float:
         left = min(self.site.departure(turn), ends)
@@ -59,6 +63,7 @@ class RigDelay:
             ends, answer_leaves = deadline, deadline - fibre - COPY_US
             due = slot_end + SLOT_US
             spare = PARTNER_SHARE * (answer_leaves - due - fibre)
+            due += attempt.get("stretch_us", 0)
             turn = min(attempt.get("sent_us", deadline), answer_leaves - fibre)
             lost = self.lost(begins=slot_end, due=due, turn=turn, ends=ends)
         else:

@@ -11,7 +11,7 @@ from operator import itemgetter
 from copies import Copies
 from findings import Findings
 from record import FAULT_MARGIN_US, SETTLE_US, SLOT_US, Fault, Line, Setting, Spans
-from rig_delay import RigDelay
+from rig_delay import RigDelay, held_in_switch
 from streams import Streams
 
 
@@ -133,7 +133,7 @@ class CarrierAudit:
         setting, counts = self.setting, self.found.counts
         delay = RigDelay(setting, self.site)
         rig_late = {line["slot"] for line in self.missed if delay.explains(line)}
-        rig_behind = Spans(setting.late.get(self.site, []) + setting.late.get("switch", []))
+        rig_behind = Spans(setting.late.get(self.site, []) + held_in_switch(setting, self.site))
         uncovered = Spans((f.start_us, f.end_us + SETTLE_US) for f in setting.faults if beyond_promise_5(f))
         surges = Spans((f.start_us, f.end_us) for f in setting.faults if f.action == "surge")
         for slot, line in self.refused_late.items():

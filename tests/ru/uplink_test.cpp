@@ -59,6 +59,8 @@ TEST_F(Uplink, SamplesAreSpreadOverTheWindowThatCameWithTheGrant) {
   const Nanos last = only_outcome().samples_sent - slot_end(kSlot);
   EXPECT_GT(last, kWindow.start + kWindow.length / 2);
   EXPECT_LE(last, kWindow.end());
+  EXPECT_LE(last, kSlotTime + cell.ended.at(0).outcome.stretch);
+  EXPECT_LT(cell.ended.at(0).outcome.stretch, kWindow.end() - kSlotTime / 2);
 }
 
 TEST_F(Uplink, AWindowThatEndsTooLateIsNotFollowed) {

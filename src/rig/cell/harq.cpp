@@ -271,7 +271,8 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
                                  .first_try = block.failures == 0,
                                  .gives_up = gives_up,
                                  .more_layers = block.more_layers,
-                                 .held_back = block.held_back != 0};
+                                 .held_back = block.held_back != 0,
+                                 .stretch = outcome.stretch};
   log_.edit(block).stage = outcome.end == End::kAcked || gives_up ? Stage::kFree : Stage::kWaiting;
   if (outcome.end == End::kAcked) {
     Window& window = log_.edit(state_.windows[block.user - first_user_]);

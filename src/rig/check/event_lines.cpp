@@ -43,9 +43,11 @@ void EventLines::line(std::string_view event, const auto& format, const auto&...
 }
 
 void EventLines::add(const history::StoredAttempt& event, bool with_sending) {
-  const std::string sent = with_sending && event.samples_sent != kNever
-                               ? fmt::format(FMT_COMPILE(R"(,"sent_us":{})"), us(event.samples_sent))
-                               : "";
+  std::string sent = with_sending && event.samples_sent != kNever
+                         ? fmt::format(FMT_COMPILE(R"(,"sent_us":{})"), us(event.samples_sent))
+                         : "";
+  if (with_sending && event.stretch != 0)
+    sent += fmt::format(FMT_COMPILE(R"(,"stretch_us":{})"), us(event.stretch));
   line(
       "attempt",
       FMT_COMPILE(R"("carrier":{},"slot":{},"user":{},"seq":{},"digest":"{}","end":"{}","t_us":{},)"
@@ -132,7 +134,11 @@ void EventLines::add_submission(CarrierId carrier, Slot slot, std::uint64_t dige
 }
 
 void EventLines::add(const history::Late& event) {
-  line("late", FMT_COMPILE(R"("from_us":{},"to_us":{})"), us(event.from), us(event.to));
+  const std::string whose = event.sites != 0
+                                ? fmt::format(FMT_COMPILE(R"(,"first_site":{},"sites":"{}","uplink":{})"),
+                                              event.first_site, Hex(event.sites).text(), event.is_uplink)
+                                : "";
+  line("late", FMT_COMPILE(R"("from_us":{},"to_us":{}{})"), us(event.from), us(event.to), whose);
 }
 
 void EventLines::add(const history::PlaysLoss& event) {

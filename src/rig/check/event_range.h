@@ -38,7 +38,7 @@ bool in_range(const protocol::Settings& settings, const Event& event) {
     ok &= event.first_prb + event.prbs <= phy::kMaxPrbs && event.layers <= nr::kMaxLayers;
   if constexpr (requires { event.end; }) {
     ok &= event.end <= history::End::kMissed && is_time(event.created) && is_time(event.samples_sent) &&
-          is_time(event.clock_offset) && event.layers() <= nr::kMaxLayers;
+          is_time(event.clock_offset) && is_time(event.stretch) && event.layers() <= nr::kMaxLayers;
   }
   if constexpr (requires { event.step; }) ok &= event.step <= history::Ending::Step::kSetAside;
   if constexpr (requires { event.previous_last_act; }) ok &= is_time(event.previous_last_act);

@@ -6,11 +6,11 @@ namespace ranpool::rig {
 namespace {
 
 /// The node's delays that had not ended before `time`.
-std::span<const history::Late> delays_from(const NodeNotes& node, Nanos time) {
-  return {std::ranges::lower_bound(node.late, time, {}, &history::Late::to), node.late.end()};
+Delays delays_from(Delays node, Nanos time) {
+  return {std::ranges::lower_bound(node, time, {}, &history::Late::to), node.end()};
 }
 
-Nanos time_late(const NodeNotes& node, Nanos from, Nanos to) {
+Nanos time_late(Delays node, Nanos from, Nanos to) {
   Nanos sum = 0;
   for (const history::Late& late : delays_from(node, from)) {
     if (std::max(late.from, from) >= to) break;
@@ -21,8 +21,8 @@ Nanos time_late(const NodeNotes& node, Nanos from, Nanos to) {
 
 /// When the datagrams of the node's turn at `time` had left. A late turn has one record for its work and one
 /// for its sending, and any that follow on are of other turns.
-Nanos left_at(const NodeNotes& node, Nanos time) {
-  const std::span<const history::Late> delays = delays_from(node, time);
+Nanos left_at(Delays node, Nanos time) {
+  const Delays delays = delays_from(node, time);
   for (const history::Late& late : delays.first(std::min<std::size_t>(delays.size(), 2))) {
     if (late.from <= time) time = late.to;
   }
@@ -37,7 +37,7 @@ struct Step {
   Nanos ends = 0;
 };
 
-Nanos time_lost(const NodeNotes& sender, const NodeNotes& the_switch, const Step& step) {
+Nanos time_lost(Delays sender, Delays the_switch, const Step& step) {
   const Nanos left = std::min(left_at(sender, step.turn), step.ends);
   // Until then, the two delays may be the same stall.
   return std::max(time_late(sender, step.due, left), time_late(the_switch, step.begins, left)) +
@@ -47,13 +47,13 @@ Nanos time_lost(const NodeNotes& sender, const NodeNotes& the_switch, const Step
 }  // namespace
 
 // What the pool has to spare in each step is the time in which a standby makes up for its owner.
-bool rig_explains_miss(const protocol::Timing& timing, const NodeNotes& site, const NodeNotes& the_switch,
+bool rig_explains_miss(const protocol::Timing& timing, Delays site, Delays the_switch,
                        const MissedAttempt& attempt) {
   const Nanos start = attempt.slot_start;
   const Nanos end = start + kSlotTime;
   const Nanos fibre = timing.uplink.opens - timing.plan_sent;
   const auto slept = [&](Nanos from, Nanos to) {
-    const std::span<const history::Late> delays = delays_from(site, to);
+    const Delays delays = delays_from(site, to);
     return !delays.empty() && delays.front().from <= from;
   };
   if (!attempt.granted) {
@@ -63,7 +63,7 @@ bool rig_explains_miss(const protocol::Timing& timing, const NodeNotes& site, co
            slept(start + timing.cover_admission, end);
   }
   const Step samples{.begins = end,
-                     .due = end + timing.samples_window,
+                     .due = end + timing.samples_window + attempt.stretch,
                      // A site gives up samples that can no longer be answered.
                      .turn = std::min(attempt.samples_sent, start + timing.last_result - fibre),
                      .ends = start + timing.deadline};
@@ -72,8 +72,7 @@ bool rig_explains_miss(const protocol::Timing& timing, const NodeNotes& site, co
          slept(start + timing.hedge, samples.ends);
 }
 
-bool rig_explains_blank(const protocol::Timing& timing, const NodeNotes& upper, const NodeNotes& the_switch,
-                        Slot slot) {
+bool rig_explains_blank(const protocol::Timing& timing, Delays upper, Delays the_switch, Slot slot) {
   const Nanos due = slot_start(slot) + timing.submitted;
   return time_lost(upper, the_switch, {.begins = due, .due = due, .turn = due, .ends = slot_start(slot)}) >
          std::max<Nanos>(timing.last_downlink - timing.downlink_paced - timing.downlink_window, 0);

@@ -253,8 +253,9 @@ bool RunContext::link_troubled(Nanos from, Nanos to) const {
 }
 
 bool RunContext::is_rig_late(CarrierId carrier, const MissedAttempt& attempt) const {
-  return rig_explains_miss(timing_, history.notes(NodeId::site(settings.site_of_carrier(carrier))),
-                           history.notes(NodeId::the_switch()), attempt);
+  const int site = settings.site_of_carrier(carrier);
+  return rig_explains_miss(timing_, history.notes(NodeId::site(site)).late,
+                           history.switch_delays().of(site).either_way, attempt);
 }
 
 Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const {
@@ -301,7 +302,8 @@ BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
           [&](NodeId node) { return node == site || uppers.contains(node) || node == NodeId::the_switch(); }))
     return BlankCause::kOutage;
   const auto held_up = [&](NodeId upper) {
-    return rig_explains_blank(timing_, history.notes(upper), history.notes(NodeId::the_switch()), slot);
+    return rig_explains_blank(timing_, history.notes(upper).late,
+                              history.switch_delays().of(site.index()).towards_it, slot);
   };
   // A site dates what comes by its arrival, so it loses only a slot that is over before it looks.
   if (std::ranges::any_of(uppers, held_up) || history.notes(site).late_during(slot_end(slot), slot_end(slot)))

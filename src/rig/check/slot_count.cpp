@@ -16,7 +16,8 @@ void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
       end == End::kMissed &&
       run_.is_rig_late(carrier_, {.slot_start = slot_start(attempt.slot) - attempt.clock_offset,
                                   .granted = static_cast<bool>(attempt.server),
-                                  .samples_sent = attempt.samples_sent});
+                                  .samples_sent = attempt.samples_sent,
+                                  .stretch = attempt.stretch});
   outcomes_.push_back({attempt.slot, attempt.seq, attempt.user, attempt.server, attempt.prbs, end,
                        attempt.transmission, attempt.first_offer, attempt.first_try, attempt.held_back,
                        rig_late, static_cast<std::uint32_t>(pusch.bytes()), pusch.code_blocks(),

@@ -25,17 +25,6 @@ constexpr NodeKind recorded_by([[maybe_unused]] const Event& event) {
              : NodeKind::kServer;
 }
 
-/// Spans that only touch stay apart, since the node did something between them.
-std::vector<history::Late> without_overlap(std::vector<history::Late> spans) {
-  std::ranges::sort(spans, {}, &history::Late::from);
-  std::vector<history::Late> merged;
-  for (const history::Late& span : spans) {
-    if (merged.empty() || span.from >= merged.back().to) merged.push_back(span);
-    merged.back().to = std::max(merged.back().to, span.to);
-  }
-  return merged;
-}
-
 }  // namespace
 
 void reject_event(NodeId node) {
@@ -50,7 +39,10 @@ bool NodeNotes::late_during(Nanos from, Nanos to) const {
 
 SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const history::Stream> streams,
                              int threads, std::size_t memory_bytes)
-    : carriers_(settings.carriers()), sites_(settings.sites), memory_left_(memory_bytes) {
+    : carriers_(settings.carriers()),
+      sites_(settings.sites),
+      switch_delays_(settings.sites),
+      memory_left_(memory_bytes) {
   std::vector<const history::Stream*> longest_first;
   for (const history::Stream& stream : streams) {
     notes_[stream.node()];
@@ -75,6 +67,7 @@ SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const
   const Moves moves(settings, streams);
   parallel_for(longest_first.size(), threads,
                [&](std::size_t item, int) { sort_stream(settings, *longest_first[item], moves); });
+  switch_delays_.finish();
   for (std::vector<Chunk>& chunks : carriers_) {
     std::stable_sort(chunks.begin(), chunks.end(), [](const Chunk& a, const Chunk& b) {
       const auto rank = [](NodeId node) { return std::pair(node.kind() != NodeKind::kSite, node); };
@@ -146,7 +139,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
       notes.asked.end_life();
       notes.last_acts[event.previous_life] = event.previous_last_act;
     } else if constexpr (std::is_same_v<Event, history::Late>) {
-      notes.late.push_back(event);
+      node == NodeId::the_switch() ? switch_delays_.add(event) : notes.late.push_back(event);
     } else if constexpr (std::is_same_v<Event, history::Asked>) {
       const bool begins = std::exchange(last_asked, event.slot) == history::Asked::kFromNowOn;
       if (begins || node.kind() == NodeKind::kSite) notes.new_draws.insert(event.slot);

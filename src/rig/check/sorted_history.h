@@ -12,6 +12,7 @@
 #include "protocol/settings.h"
 #include "rig/check/asked_slots.h"
 #include "rig/check/moves.h"
+#include "rig/check/switch_delays.h"
 
 namespace ranpool::rig {
 
@@ -60,6 +61,7 @@ class SortedHistory {
   std::vector<CarrierId> carriers_largest_first() const;
   const NodeNotes& notes(NodeId node) const;
   const SiteNotes& of_site(int site) const { return sites_[site]; }
+  const SwitchDelays& switch_delays() const { return switch_delays_; }
   std::uint64_t events() const { return events_; }
   std::uint64_t lost_events() const { return lost_events_; }
   /// Of the nodes that lost any.
@@ -81,6 +83,7 @@ class SortedHistory {
   std::vector<std::vector<Chunk>> carriers_;
   std::map<NodeId, NodeNotes> notes_;
   std::vector<SiteNotes> sites_;
+  SwitchDelays switch_delays_;
   std::uint64_t lost_events_ = 0;
   std::map<NodeId, std::uint64_t> lost_events_by_node_;
 

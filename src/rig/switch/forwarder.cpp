@@ -44,7 +44,8 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<Wir
       pieces_(LossLog::is_needed(*fabric.scenario) ? std::make_unique<Pieces>() : nullptr),
       store_(polls && reads_socket()),
       receiver_(*port.socket),
-      sender_(*port.socket, fabric.routes, fabric.counters()) {
+      sender_(*port.socket, fabric.routes, fabric.counters()),
+      held_up_(fabric.scenario->settings.sites) {
   port.socket->accept_trains();
   for (int i = 0; i < live::Receiver::kBatch; ++i) {
     receiving_into_[i] = store_.take();
@@ -125,6 +126,7 @@ void Forwarder::route(const Held& packet, Nanos now) {
   ++datagrams_in_;
   const std::optional<node::Envelope> envelope = live::envelope_of_packet(packet.bytes);
   if (!envelope) return;
+  held_up_.add(envelope->from, envelope->to);
   if (auto& capture = fabric_->capture;
       capture && !live::is_piece(packet.bytes) && capture->wants(*envelope, now))
     capture->add(packet.bytes, now);
@@ -135,7 +137,7 @@ void Forwarder::route(const Held& packet, Nanos now) {
         stays && delivery.damage == 0 && !delivery.replayed ? packet : copy_of(packet.bytes, delivery.damage);
     if (!held) continue;
     if (held->in == Held::In::kStore) store_.retain(static_cast<PacketStore::Index>(held->place));
-    in_flight_.push_back({delivery.at, next_order_++, *held, delivery.to, envelope->shard});
+    in_flight_.push_back({delivery.at, next_order_++, *held, envelope->from, delivery.to, envelope->shard});
     std::push_heap(in_flight_.begin(), in_flight_.end(), std::greater{});
   }
   if (pieces_) note_loss(*envelope, packet.bytes);
@@ -193,6 +195,7 @@ bool Forwarder::release(Nanos now) {
 
 void Forwarder::send(const InFlight& flight) {
   const Held& packet = flight.packet;
+  held_up_.add(flight.from, flight.to);
   if (const auto queue = wire_ ? fabric_->wire->queue_of(flight.to, flight.shard) : std::nullopt) {
     if (packet.in != Held::In::kWire) return wire_->copy(*queue, packet.bytes);
     const auto length = static_cast<std::uint32_t>(live::kEthernetHeaderBytes + packet.bytes.size());
@@ -212,7 +215,7 @@ void Forwarder::let_go(const Held& packet) {
 }
 
 void Forwarder::note_delay(Nanos due, Nanos done) {
-  if (const auto late = lateness_.note(due, done)) fabric_->record(*late);
+  held_up_.finish(due, done, [&](const history::Late& late) { fabric_->record(late); });
 }
 
 }  // namespace ranpool::rig

@@ -4,9 +4,9 @@
 #include <set>
 #include <vector>
 
-#include "live/lateness.h"
 #include "live/pieces.h"
 #include "live/sender.h"
+#include "rig/switch/held_up.h"
 #include "rig/switch/packet_store.h"
 #include "rig/switch/switch.h"
 
@@ -37,6 +37,7 @@ class Forwarder {
     Nanos at = 0;
     std::uint64_t order = 0;
     Held packet;
+    NodeId from;
     NodeId to;
     std::uint8_t shard = 0;
 
@@ -84,7 +85,7 @@ class Forwarder {
   std::size_t copied_bytes_ = 0;
   std::uint64_t next_order_ = 0;
   Nanos last_release_ = kLongAgo;
-  live::Lateness lateness_;
+  HeldUp held_up_;
 
   // Since the last Fabric::count.
   std::int64_t datagrams_in_ = 0;

@@ -2,7 +2,6 @@
 // submitted at -2000, its plan leaves at -1500, its samples by 500, and its deadline is at 2000.
 
 #include "rig/check/story.h"
-#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -65,12 +64,32 @@ TEST(RigDelay, ALatePlanExcusesOnlyAnAttemptThatHadNoGrant) {
 }
 
 TEST(RigDelay, OfTheSwitchExcusesNoSiteWhosePacketsPassedMeanwhile) {
-  const test::OpenBug bug("V760");
-  Story story;
-  story.record(sent_at(200));
-  story.good_block(kSlot, 1, 0);
-  record(story, NodeId::the_switch(), {{100, 1900}});
-  EXPECT_EQ(story.check().json["uplink"]["slots_rig_late"], 0);
+  for (const int held_up : {0, 1}) {
+    Story story;
+    story.record(sent_at(200));
+    story.good_block(kSlot, 1, 0);
+    story.node(NodeId::the_switch())
+        .record(history::Late{Story::at(kSlot, 100), Story::at(kSlot, 1900), 1U << held_up});
+    EXPECT_EQ(story.check().json["uplink"]["slots_rig_late"], held_up == 0 ? 1 : 0);
+  }
+}
+
+TEST(RigDelay, OfPacketsFromASiteExcusesNoBlankSlot) {
+  for (const bool is_uplink : {false, true}) {
+    Story story;
+    story.submit(0, kSlot);
+    story.node(NodeId::the_switch())
+        .record(history::Late{Story::at(kSlot, -1200), Story::at(kSlot, -600), 1, 0, is_uplink});
+    EXPECT_EQ(story.check().json["downlink"]["blank_for"]["rig"], is_uplink ? 0 : 1);
+  }
+}
+
+TEST(RigDelay, SamplesThatLeftWithinALongerWindowWereNotLate) {
+  history::Attempt attempt = sent_at(1000);
+  attempt.stretch = micros(500);
+  EXPECT_FALSE(is_rig_late(attempt, {{100, 1010}}));
+  attempt.samples_sent += micros(500);
+  EXPECT_TRUE(is_rig_late(attempt, {{100, 1510}}));
 }
 
 TEST(RigDelay, SamplesMustBeLateByMoreThanThePoolCanSpare) {

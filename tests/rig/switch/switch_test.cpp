@@ -7,6 +7,7 @@
 #include "live/pieces.h"
 #include "live/sender.h"
 #include "protocol/messages.h"
+#include "rig/switch/held_up.h"
 #include "support/loopback.h"
 
 namespace ranpool::rig {
@@ -88,6 +89,24 @@ TEST_F(SwitchTest, CopiesToBothServersAtTheLinksRateAndChargesOnce) {
     }
   }
   EXPECT_EQ(stop().uplink_bytes, sent.size() * on_link);
+}
+
+TEST(HeldUp, NamesOnlyTheSitesOfALateBatch) {
+  HeldUp batch(100);
+  std::vector<std::tuple<std::uint64_t, int, bool>> named;
+  const auto record = [&](const history::Late& late) {
+    named.emplace_back(late.sites, late.first_site, late.is_uplink);
+  };
+  batch.add(kSite, kOwner);
+  batch.add(kOwner, kStandby);
+  batch.finish(0, micros(100), record);
+  batch.add(NodeId::site(65), kOwner);
+  batch.add(kOwner, NodeId::site(2));
+  batch.add(NodeId::site(9000), kOwner);
+  batch.finish(0, micros(300), record);
+  batch.add(kOwner, kStandby);
+  batch.finish(0, micros(300), record);
+  EXPECT_EQ(named, (decltype(named){{4, 0, false}, {2, 64, true}, {0, 0, false}}));
 }
 
 TEST_F(SwitchTest, AFullQueueDropsAndCountsEachDatagramOfABundle) {
