@@ -12,6 +12,20 @@
 #include "protocol/fingerprint.h"
 
 namespace ranpool::daemon {
+namespace {
+
+/// Of a process that has been replaced. The counters are its first node's, and say nothing of any others.
+bool needs_answers(const node::Counters& counters, bool is_alone) {
+  using node::Counter;
+  if (counters.get(Counter::held_blocks) > 0 || counters.get(Counter::spool_bytes) > 0) return true;
+  // A site with no state file runs on until it has handed over, and must not keep its replacement off the air
+  // for as long.
+  const bool rests =
+      counters.get(Counter::state_unsaved) > 0 && live::monotonic_now() / live::kWallSecond % 60 >= 5;
+  return !rests && (counters.get(Counter::kept_bytes) > 0 || !is_alone);
+}
+
+}  // namespace
 
 void check_transport(const NodeOptions& options, const config::Deployment& deployment,
                      const live::AddressBook& book) {
@@ -68,13 +82,15 @@ std::vector<live::Port*> Attachment::open_ports(node::Counters& counters, const 
   if (const auto interface = live::Interface::with(own); interface && !card_ && !own.is_loopback())
     card_ = std::make_unique<live::Interface>(*interface);
   live::PathProbe::Options probing = probe_options();
-  if (const NodeKind kind = options_->node.kind(); kind == NodeKind::kServer || kind == NodeKind::kUpper) {
-    using node::Counter;
-    const bool may_need_one = kind == NodeKind::kServer && book_->names.contains(options_->node);
+  probing.hosted = hosted_nodes(*book_, options_->node);
+  probing.socket = &sockets_.front();
+  if (options_->node.kind() != NodeKind::kSwitch) {
     probing.detours.emplace(
-        routes_, own, [&counters, may_need_one, before = counters.get(Counter::replaced)] {
-          return may_need_one && counters.get(Counter::replaced) > before &&
-                 (counters.get(Counter::held_blocks) > 0 || counters.get(Counter::spool_bytes) > 0);
+        routes_, own,
+        [&counters, is_named = book_->names.contains(options_->node), is_alone = probing.hosted.size() == 1,
+         before = counters.get(node::Counter::replaced)] {
+          return is_named && counters.get(node::Counter::replaced) > before &&
+                 needs_answers(counters, is_alone);
         });
   }
   // On a server that is the heartbeats' queue, which no site waits for.

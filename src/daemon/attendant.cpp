@@ -298,7 +298,7 @@ void Attendant::keep_watch() {
 
 void Attendant::look_for_later_start() {
   const NodeId first = process_.nodes.front();
-  if (process_.folder_ids.at(first) == 0 ||
+  if (process_.folder_ids.at(first) == 0 || process_.book.has_lost_name ||
       !later_start_.look(process_.memory.counters(first).get(node::Counter::fresh_datagrams) >
                          heard_at_start_))
     return;

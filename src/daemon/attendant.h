@@ -103,8 +103,9 @@ class Attendant {
   std::map<NodeId, live::Address> joined_;
   std::int64_t heard_at_start_ =
       process_.memory.counters(process_.nodes.front()).get(node::Counter::fresh_datagrams);
-  LaterStart later_start_{process_.options.folder, process_.nodes.front(),
-                          process_.memory.ring(process_.nodes.front()).life()};
+  LaterStart later_start_{process_.options, process_.nodes.front(),
+                          process_.memory.ring(process_.nodes.front()).life(),
+                          process_.book.names.contains(process_.nodes.front())};
   ops::Health health_;
   ops::Monitor monitor_;
   membership::FollowerThread follower_ = follow_map();

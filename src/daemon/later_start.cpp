@@ -5,6 +5,30 @@
 #include "live/durable_file.h"
 
 namespace ranpool::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path file_in(const fs::path& folder, NodeId node) { return folder / (node.name() + ".life"); }
+
+fs::path own_copy(const NodeOptions& options, NodeId node) {
+  const fs::path& own = node.kind() == NodeKind::kServer ? options.spool : options.state;
+  return own.empty() ? fs::path() : file_in(own, node);
+}
+
+}  // namespace
+
+LaterStart::LaterStart(const NodeOptions& options, NodeId node, Life life, bool is_named)
+    : file_(file_in(options.folder, node)),
+      copy_(is_named ? own_copy(options, node) : fs::path()),
+      life_(life) {}
+
+bool LaterStart::has_followed(const NodeOptions& options, NodeId node) {
+  Life own = 0;
+  Life latest = 0;
+  return (std::ifstream(own_copy(options, node)) >> own) &&
+         (std::ifstream(file_in(options.folder, node)) >> latest) && latest > own;
+}
 
 bool LaterStart::look(bool has_heard_peers) {
   Life found = 0;
@@ -15,6 +39,10 @@ bool LaterStart::look(bool has_heard_peers) {
   if (found > life_ && found != found_at_first_) return true;
   try {
     if (has_heard_peers && found != life_) live::replace_file(file_, std::to_string(life_) + '\n');
+    if (has_heard_peers && !copy_.empty()) {
+      live::replace_file(copy_, std::to_string(life_) + '\n');
+      copy_.clear();
+    }
   } catch (const std::system_error&) {
     // The next look tries again.
   }

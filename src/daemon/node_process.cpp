@@ -68,7 +68,9 @@ NodeProcess::NodeProcess(const Role& role)
   if (auto disk = role.disk(book_)) {
     // On the spare CPU if there is one, and otherwise away from core 0, which starts with the turns.
     if (options_.polls) disk->cpus = {cpus_.back()};
-    if (!options_.supervised) spool_claim_ = claim_spool_place(options_, deployment_, *disk);
+    // On a shared folder, the places that are noted are its replacement's.
+    if (!options_.supervised && !(book_.has_lost_name && LaterStart::has_followed(options_, options_.node)))
+      spool_claim_ = claim_spool_place(options_, deployment_, *disk);
     disk_.reset(new live::FileDisk(std::move(*disk)));
   }
   keep_folder_ids();
@@ -88,6 +90,7 @@ void NodeProcess::keep_folder_ids() {
     if (options_.supervised || (node.kind() != NodeKind::kServer && node.kind() != NodeKind::kSite)) continue;
     try {
       id = keep_folder_id(options_.folder, node);
+      if (book_.has_lost_name) known_map_.retire(node, id);
     } catch (const std::system_error& error) {
       news_.post({true, fmt::format("{} has no folder id, so it retires nobody and cannot be retired: {}",
                                     node.name(), error.what())});

@@ -13,6 +13,7 @@
 #include "daemon/folder.h"
 #include "daemon/folder_id.h"
 #include "daemon/joined.h"
+#include "daemon/later_start.h"
 #include "daemon/spool_folder.h"
 #include "daemon/spool_places.h"
 #include "daemon/state/node_memory.h"
@@ -84,7 +85,7 @@ bool is_retired(const NodeOptions& options, const protocol::Settings& settings) 
   return false;
 }
 
-/// Where a node listens that is listed by name. A server whose name has gone to its replacement still has
+/// Where a node listens that is listed by name. One whose name has gone to its replacement still has
 /// blocks to hand over.
 live::Address address_by_name(const live::AddressBook& book, const NodeOptions& options,
                               const protocol::Settings& settings) {
@@ -96,11 +97,11 @@ live::Address address_by_name(const live::AddressBook& book, const NodeOptions& 
   const std::string advice = is_server ? "`ranpool salvage` any files in " + spool_folder(options).string()
                                        : "keep its state while an upper node lacks blocks";
   // The name may be about to point here.
-  if (!is_retired(options, settings)) {
+  if (!is_retired(options, settings) &&
+      !LaterStart::has_followed(options, book.hosted_with(options.node).front())) {
     throw std::runtime_error(
         fmt::format("{}. Point the name here, or if this host was replaced, {}", cause, advice));
   }
-  if (!is_server) throw ReplacedError(fmt::format("{}. It has been replaced: {}", cause, advice));
   return {live::own_host_towards(named), named.port};
 }
 
@@ -192,8 +193,11 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   // A start does not wait for the map. It ends if the map then shows that the node has moved.
   add_joined(book, options.folder, deployment.settings, options.node,
              [&](live::Address saved) { return !is_dry_run && is_own(saved) && !is_running(saved); });
-  if (!is_dry_run && book.names.contains(options.node))
-    book.nodes[options.node] = address_by_name(book, options, deployment.settings);
+  if (!is_dry_run && book.names.contains(options.node)) {
+    const live::Address own = address_by_name(book, options, deployment.settings);
+    book.has_lost_name = own != book.nodes.at(options.node);
+    for (const NodeId node : book.hosted_with(options.node)) book.nodes[node] = own;
+  }
   require_one_domain(book, deployment.settings, options);
   return book;
 }

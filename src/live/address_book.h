@@ -19,6 +19,8 @@ struct AddressBook {
   std::map<NodeId, Address> nodes;
   /// The `host:port` of those of them that are listed by name, and so may come back at another address.
   std::map<NodeId, std::string> names;
+  /// The name of this process's nodes has gone to their replacement, so `nodes` has this host's own address.
+  bool has_lost_name = false;
   /// Nodes whose hosts have no address now, such as a retired one, with their `host:port`.
   std::map<NodeId, std::string> unresolved;
   /// Servers and sites that the pool has room for, and that will bring their addresses when they join.

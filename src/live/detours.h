@@ -8,16 +8,23 @@
 
 namespace ranpool::live {
 
-/// A server that was replaced by pointing its name elsewhere hears nobody, and so could hand over nothing.
-/// While it has blocks, it asks the servers and upper nodes to answer at its own address. They go back to the
-/// name soon after its last request, however it ends. One thread uses it.
+/// A server or a site that was replaced by pointing its name elsewhere hears nobody, and so could hand over
+/// nothing. While it has blocks, it asks the servers and upper nodes to answer at its own address. They go
+/// back to the name soon after its last request, however it ends. One thread uses it.
+///
+/// A site's key must not aim the downlink at another host. So a site has to repeat a random cookie, which is
+/// sent to the address that it names.
 class Detours {
  public:
   static constexpr WallNanos kBetweenRequests = kWallSecond / 10;
   static constexpr WallNanos kLease = 5 * kBetweenRequests;
   /// A peer that has restarted knows a replay only by its date.
   static constexpr WallNanos kOldestRequest = 60 * kWallSecond;
-  using Request = std::array<std::uint8_t, 16>;
+  using Request = std::array<std::uint8_t, 24>;
+  struct Challenge {
+    Address to;
+    std::uint64_t cookie = 0;
+  };
 
   /// `routes` outlives it.
   Detours(Routes& routes, Address own, std::function<bool()> needs_one)
@@ -25,19 +32,27 @@ class Detours {
 
   /// Ends those that have lapsed. Returns a request if this node is to send one now.
   std::optional<Request> tick(Instant now);
-  void on_request(NodeId from, Bytes request, Instant now);
+  Request with_cookie_of(NodeId peer, Request request) const;
+  /// Returns what is to be sent in answer.
+  std::optional<Challenge> on_request(NodeId from, Bytes request, Instant now);
+  void on_challenge(NodeId from, std::uint64_t cookie) { cookies_[from] = cookie; }
 
  private:
   struct Lease {
     Address address;
     WallNanos end = 0;
   };
+  struct Asker {
+    std::uint64_t cookie = 0;
+    WallNanos newest = 0;  ///< of its requests
+  };
 
   Routes* routes_;
   Address own_;
   std::function<bool()> needs_one_;
   std::map<NodeId, Lease> leases_;
-  std::map<Address, WallNanos> newest_;  ///< of each host's requests
+  std::map<NodeId, std::map<Address, Asker>> askers_;
+  std::map<NodeId, std::uint64_t> cookies_;  ///< that peers have sent
 };
 
 }  // namespace ranpool::live

@@ -76,10 +76,31 @@ void PathProbe::keep_detours() {
   if (!request) return;
   for (const Peer& peer : std::span(peers_.data(), count_)) {
     if (peer.id.kind() == NodeKind::kSite) continue;
-    send_probe(Kind::kDetour, envelope_to(peer.id), 0,
-               MutableBytes(memory_).first(kSmallBytes + request->size()), *request);
-    port_->flush();
+    node::Envelope envelope = envelope_to(peer.id);
+    for (const NodeId node : options_.hosted) {
+      envelope.from = node;
+      send_probe(Kind::kDetour, envelope, 0, MutableBytes(memory_).first(kSmallBytes + request->size()),
+                 options_.detours->with_cookie_of(peer.id, *request));
+      port_->flush();
+    }
   }
+}
+
+void PathProbe::on_detour(Kind kind, NodeId from, Bytes body) {
+  if (options_.self.kind() == NodeKind::kSite) {
+    std::uint64_t cookie = 0;
+    if (kind == Kind::kChallenge && WireReader(body).get(cookie))
+      options_.detours->on_challenge(from, cookie);
+    return;
+  }
+  const auto challenge =
+      kind == Kind::kDetour ? options_.detours->on_request(from, body, read_clocks()) : std::nullopt;
+  if (!challenge) return;
+  std::array<std::uint8_t, sizeof challenge->cookie> cookie{};
+  WireWriter(cookie.data()).put(challenge->cookie);
+  std::array<std::uint8_t, kSmallBytes + cookie.size()> memory{};
+  if (seal_probe(Kind::kChallenge, envelope_to(from), 0, memory, cookie))
+    options_.socket->send_to(challenge->to, memory);
 }
 
 void PathProbe::send_round() {
@@ -108,7 +129,7 @@ void PathProbe::send_round() {
   port_->flush();
 }
 
-void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults,
+bool PathProbe::seal_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults,
                            MutableBytes memory, Bytes body) {
   node::write_envelope(envelope, memory);
   const auto payload = static_cast<std::uint16_t>(node::messages_of(memory).size() - kHeaderBytes);
@@ -116,7 +137,12 @@ void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8
   writer.put(kRevision, kProbeType, payload, static_cast<std::uint8_t>(kind), faults, std::uint8_t{0},
              static_cast<std::uint8_t>(parts_of(options_.full_bytes)));
   std::ranges::copy(body, writer.at());
-  if (!sealer_.seal(memory)) return;
+  return sealer_.seal(memory);
+}
+
+void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults,
+                           MutableBytes memory, Bytes body) {
+  if (!seal_probe(kind, envelope, faults, memory, body)) return;
   port_->send(envelope, memory);
   counters_->add_shared(node::Counter::probes_out, 1);
 }
@@ -151,9 +177,8 @@ bool PathProbe::take(const Received& received) {
   if (!envelope) return false;
   if (envelope->to != options_.self) return true;
   const Bytes payload = node::messages_of(datagram).subspan(kHeaderBytes);
-  if (static_cast<Kind>(payload[0]) == Kind::kDetour) {
-    if (options_.detours)
-      options_.detours->on_request(envelope->from, payload.subspan(kFieldBytes), read_clocks());
+  if (const auto kind = static_cast<Kind>(payload[0]); kind == Kind::kDetour || kind == Kind::kChallenge) {
+    if (options_.detours) on_detour(kind, envelope->from, payload.subspan(kFieldBytes));
     return true;
   }
   Peer* found = find(envelope->from);
@@ -167,6 +192,7 @@ bool PathProbe::take(const Received& received) {
       peer.since_full = peer.congested = 0;
       break;
     case Kind::kDetour:
+    case Kind::kChallenge:
       break;
     case Kind::kGroup:
       peer.since_group = 0;

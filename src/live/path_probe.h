@@ -40,8 +40,11 @@ class PathProbe final : public Port {
     std::vector<std::uint32_t> settings = {};
     /// For so many more peers, which were added to the pool later, and show themselves by their probes.
     std::size_t room = 0;
-    /// Of a server or an upper node. Their requests go as probes too.
+    /// Its requests and challenges go as probes too. It asks for each of `hosted`, and challenges from
+    /// `socket`, which outlives the probe.
     std::optional<Detours> detours = {};
+    std::vector<NodeId> hosted = {};
+    const Socket* socket = nullptr;
   };
 
   enum Fault : std::uint8_t { kNarrow = 1, kNoMulticast = 2, kCongested = 4 };
@@ -75,7 +78,7 @@ class PathProbe final : public Port {
   void discard() override { port_->discard(); }
 
  private:
-  enum class Kind : std::uint8_t { kLast, kFull, kGroup, kPart, kDetour };
+  enum class Kind : std::uint8_t { kLast, kFull, kGroup, kPart, kDetour, kChallenge };
   /// One start of a peer.
   struct Start {
     Boot boot = 0;
@@ -108,6 +111,9 @@ class PathProbe final : public Port {
   node::Envelope envelope_to(NodeId peer) const;
   void send_round();
   void keep_detours();
+  void on_detour(Kind kind, NodeId from, Bytes body);
+  bool seal_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory,
+                  Bytes body);
   void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory,
                   Bytes body = {});
   /// False if it is no probe.

@@ -196,6 +196,12 @@ void Socket::wait(WallNanos limit, const Socket* other) const {
   if (limit > 0) ppoll(wanted.data(), wanted.size(), &time, nullptr);
 }
 
+void Socket::send_to(Address to, std::span<const std::uint8_t> packet) const {
+  const sockaddr_in native = to.native();
+  sendto(number(), packet.data(), packet.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&native),
+         sizeof native);
+}
+
 void Socket::discard() const {
   // Bounded, in case senders keep up with us.
   for (int left = kBufferBytes / 256; left > 0 && recv(number(), nullptr, 0, 0) >= 0;) --left;

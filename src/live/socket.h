@@ -67,6 +67,8 @@ class Socket {
 
   /// For all that it sends.
   void set_dscp(int dscp) const;
+  /// One packet, which may be lost.
+  void send_to(Address to, std::span<const std::uint8_t> packet) const;
 
   /// Returns when there is something to receive, here or at `other`, or after `limit`.
   void wait(WallNanos limit, const Socket* other = nullptr) const;

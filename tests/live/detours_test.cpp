@@ -39,6 +39,18 @@ TEST_F(Detour, LapsesDespiteAReplayAndLeadsToTheNamesNewestAddress) {
   EXPECT_EQ(address_of(kServer), kNewest);
 }
 
+TEST_F(Detour, IsTakenForASiteOnlyToTheAddressThatGotTheCookie) {
+  Detours old(routes, kOld, [] { return true; });
+  const Detours::Challenge challenge = detours.on_request(kSite, request_at(0), at(0)).value();
+  EXPECT_EQ(challenge.to, kOld);
+  old.on_challenge(kServer, challenge.cookie);
+  const Detours::Request elsewhere = Detours(routes, {.port = 3}, [] { return true; }).tick(at(1)).value();
+  detours.on_request(kSite, old.with_cookie_of(kServer, elsewhere), at(1));
+  EXPECT_EQ(address_of(kSite), kNamed);
+  detours.on_request(kSite, old.with_cookie_of(kServer, request_at(2)), at(2));
+  EXPECT_EQ(address_of(kSite), kOld);
+}
+
 TEST_F(Detour, IsNotTakenForASiteOrForAnOldRequest) {
   detours.on_request(kSite, request_at(0), at(0));
   detours.on_request(kServer, request_at(0), at(Detours::kOldestRequest + 1));
