@@ -30,7 +30,7 @@ Seventeen live runs in time stretched 100 times were also checked both ways, on 
 | the same for up to 4 ms, with packets lost too | 632 | 522, and the rest are `link` |
 | each node for its own time of 0.1 to 2 ms | 85 | 79, and the rest are `server_stall` or `no_grant` |
 
-**Left.** No run at true time has been judged by the new rule, so earlier live results for promise 5 may be too kind. The rule also still errs towards the rig in two ways.
+**Left.** No run at true time has been judged by the new rule, so earlier live results for promise 5 may be too kind. The rule also erred towards the rig in two ways, until V760 was mended.
 
 - The switch does not record whose packets it held up, so its delay counts for every site.
 - A history lacks the window that a server gave the samples. They are taken to be due a slot after their slot's end, even if that window was longer.
