@@ -20,6 +20,6 @@ Only the last was built. The others were dropped on reading the code.
 
 A retired server that is listed by name and has blocks sends its address ten times a second, as a kind of path probe. Servers and upper nodes send there until 0.5 s after the last request. That is what happens anyway when two hosts have one address, so the protocol meets no new case.
 
-Sites neither follow a request nor may make one. A site's key could otherwise aim its downlink at another host, and an old site would take the cells of its replacement off the air. So a site whose name has moved hands over only if the name is pointed back.
+Sites follow no request. At first they could make none either, since a site's key could then aim its downlink at another host. That left last copies behind ([L849](bugs/L849-site-whose-name-has-moved.md)). Now a peer sends a random cookie to the address that a site names, and follows only requests that repeat it. The cells of the replacement are off the air meanwhile.
 
 A request counts for 60 s by the hosts' clocks. A host whose clock is further out hands over nothing, and says so as it exits.

@@ -28,4 +28,4 @@ The manual's steps give `adopt` before the node has started on the restored stor
 
 Tying an adoption to the map's version was dropped on paper: any `add` between the command and the start would have voided it.
 
-Two cases look just like the manual's steps, and so are let through, with the page that follows every adoption. One is an `adopt` for a node that is down or cut off from the store, whose very next start lacks its disk. The other is a store that is restored to the moment between an `adopt` and its use, with no `advance`, while the node loses both its folder and its storage.
+An empty ledger has to be refused before it is adopted ([L848](bugs/L848-adopt-before-a-refusal-admits-any-ledger.md)). One case looks just like the manual's steps, and so is let through, with the page that follows every adoption. It is a store that is restored to the moment between an `adopt` and its use, with no `advance`, while the node loses both its folder and its storage.

@@ -6,7 +6,7 @@ In 0.7.0 a log was replayed as it was opened, and its claim was checked once for
 
 ## The pool's word comes first
 
-The pool learns that a log is the latest by saving a note in it. So the log must take notes before it may call the Receiver, and it cannot get a checkpoint for a new file. It copies the old frames into its own file instead. The format is the same.
+The pool learns that a log is the latest by saving a note in it. So the log must take notes before it may call the Receiver, and it cannot get a checkpoint for a new file. At first it copied the old frames into its own file. That needed room for two logs, so it now names the old file ([H801](bugs/H801-start-needs-room-for-a-second-log.md)).
 
 Waiting for the first record needs no new call. But an idle site's records would never be replayed, and a Receiver that cannot restore would fail only after its node had taken the site. So there is `Application::resume`. A first record still counts as that word, for a program that wraps `DurableApplication` and passes on only 0.7.0's calls.
 

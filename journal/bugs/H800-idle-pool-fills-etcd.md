@@ -12,6 +12,6 @@
 
 **Test.** `upper.Runs.AnIdleNodeWritesNothingToTheStore`.
 
-**Cost.** A dead server beside a dead upper node looks like a split, so the writes go on until one is back or out of service. The manual advises auto-compaction.
+**Cost.** A dead server beside a dead upper node looks like a split, so those writes went on: see [H1050](H1050-lasting-faults-fill-etcd.md).
 
 **A wrong first test.** It let the servers and the site fall silent for the 65 s, and failed with the fix too. Such a pool is not idle, and its page belongs in the store. Now they keep reporting. No second model has checked that change.

@@ -1,6 +1,6 @@
 # H908: etcd starts once without its data, and healthy upper nodes then exit with 4
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fixes of the map's store. 0.7.0 has it too.
 
@@ -8,6 +8,10 @@
 
 **Cause.** Against a store that has gone back, `TurnTaker::propose` uses its last turn's number again and forgets that turn's value. The true store then has the same number with another value.
 
-**Fix.** None has been tried. Skipping two numbers would mend this case. On paper, it also lets a backup that is two turns behind win an emptied store over the latest ledger. The ledger should rather keep the last value that a store confirmed, which changes its format.
+**Fix.** The ledger keeps the last five values that it gave up while the store did not have them, in a new kind of entry. A store that shows one has had no other ledger's turn since. The numbers are as before, so no backup gains on the latest ledger.
 
-**Test.** `faults.etcd_starts_once_without_its_data` is marked.
+**Test.** `faults.etcd_starts_once_without_its_data`, `upper.Turns.AStoreThatGoesBackAndForthStopsNobody` and `AStoreThatWasOneTurnBackStopsNobodyOnceTheNewerIsPutBack`.
+
+**Cost.** One entry for each site, which 0.7.0 cannot read.
+
+**Rejected on paper.** Skipping numbers needs no entry. But it lets an older backup win an emptied store over the latest ledger.

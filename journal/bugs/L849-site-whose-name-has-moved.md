@@ -1,6 +1,6 @@
 # L849: a site whose name has moved hands over nothing
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that read what the manual promises against 0.7.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The fix of [L651](L651-server-replaced-by-name-hands-over-nothing.md) covers only a server with a folder of its own.
 
-**Fix.** None was tried, for lack of time. The operator can point the name back, or `salvage` the spool.
+**Fix.** A site asks for [a detour](../detours.md) as a server does, while it has third copies. Its peers follow only to an address that has returned their cookie. On a shared folder, where both hosts have one id, a node keeps the number of its last life beside its own spool or state. If the folder has a later one and the name points elsewhere, it starts only to hand over.
 
-**Test.** None yet.
+**Test.** `faults.site_whose_name_has_moved_*_with_the_last_copies`, `faults.server_whose_name_has_moved_boots_on_a_shared_folder_with_its_own_spool` and `live.Detour.IsTakenForASiteOnlyToTheAddressThatGotTheCookie`.
+
+**Cost.** The replacement's cells are off the air during the hand-over and for 0.5 s more, as if the name had been pointed back. A site with no state file asks for only 5 s of each minute, since it runs on until it is done.
