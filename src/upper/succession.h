@@ -61,6 +61,8 @@ class Succession {
   Refusal::Words words_on(const Site& its) const {
     return {its.stored.adoption.id, boots_.members().version};
   }
+  /// Whether that node is known to.
+  bool shares_storage(int upper) const;
   bool is_offered(int site) const;
   /// Whether the node has nothing left to run for once it loses that site.
   bool ends_with(int site) const;

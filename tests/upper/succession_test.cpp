@@ -189,6 +189,17 @@ TEST_F(Heirs, ANodeThatAloneMissesMostServersLosesItsSitesOnce) {
   EXPECT_THAT(after(millis(1500), Counter::sites_taken_over), ElementsAre(0, 1, 1));
 }
 
+TEST_F(Heirs, ANewSiteOfALongDeadNodeIsTakenByNodesThatNeverSawIt) {
+  kill(0);
+  EXPECT_THAT(after(millis(100)), ElementsAre(0, 2, 2));
+  for (const int upper : {1, 2}) kill(upper);
+  stage.turns.erase(3);
+  storage.ledgers.erase(3);
+  stage.start_servers();
+  for (const int upper : {1, 2}) start(upper);
+  EXPECT_THAT(after(millis(700)), ElementsAre(0, 2, 2));
+}
+
 TEST_F(Heirs, ASiteThatItsDeadNodeNeverHadIsTaken) {
   for (int upper = 0; upper < kUppers; ++upper) kill(upper);
   stage.turns.erase(3);
