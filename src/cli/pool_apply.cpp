@@ -195,7 +195,8 @@ class Change {
       if (options_.is_stopped && !options_.may_renumber && has_run())
         throw InputError(
             "nothing tells how this pool has numbered its cells and users. Put the last pool.yaml back, and "
-            "start an upper node once");
+            "start an upper node once. Or give --renumber, if the sites, cells, upper nodes and "
+            "carrier.users are as they were");
       return founded();
     }
     try {

@@ -6,16 +6,9 @@
 #include "protocol/placement.h"
 
 namespace ranpool::config {
+namespace {
 
-Deployment read_deployment(const std::filesystem::path& folder) {
-  return read_deployment_file(folder / kDeploymentFile);
-}
-
-Deployment read_deployment_file(const std::filesystem::path& file) {
-  return parse_deployment(read_file(file, "configuration"), file);
-}
-
-Deployment parse_deployment(const std::string& yaml, const std::filesystem::path& file) {
+Deployment parse(const std::string& yaml, const std::filesystem::path& file, bool is_to_run) {
   Deployment deployment;
   std::vector<std::string> names;
   deployment_keys(deployment, form::lister(names));
@@ -26,14 +19,34 @@ Deployment parse_deployment(const std::string& yaml, const std::filesystem::path
   settings.uppers = 0;
   deployment_keys(deployment, form::reader(values));
   complete(values, file.parent_path(), deployment, {});
-  check_sizes(deployment, values);
-  check_timing(settings, values);
+  if (is_to_run) {
+    check_sizes(deployment, values);
+    check_timing(settings, values);
+  }
   if (!settings.site_weights.empty() && std::ssize(settings.site_weights) != settings.sites) {
     values.at("pool.site_weights")
         .fail(fmt::format("there are {} weights for {} sites", settings.site_weights.size(), settings.sites));
   }
   settings.site_shards = protocol::Placement(settings).shards();
   return deployment;
+}
+
+}  // namespace
+
+Deployment read_deployment(const std::filesystem::path& folder) {
+  return read_deployment_file(folder / kDeploymentFile);
+}
+
+Deployment read_deployment_file(const std::filesystem::path& file) {
+  return parse_deployment(read_file(file, "configuration"), file);
+}
+
+Deployment parse_deployment(const std::string& yaml, const std::filesystem::path& file) {
+  return parse(yaml, file, true);
+}
+
+Deployment parse_past_deployment(const std::string& yaml, const std::filesystem::path& file) {
+  return parse(yaml, file, false);
 }
 
 std::string deployment_yaml(const Deployment& deployment) {

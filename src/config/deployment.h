@@ -50,6 +50,8 @@ Deployment read_deployment(const std::filesystem::path& folder);
 Deployment read_deployment_file(const std::filesystem::path& file);
 /// The same of a text, as if it were that file.
 Deployment parse_deployment(const std::string& yaml, const std::filesystem::path& file);
+/// The same of one that a pool has run with, which need not meet this release's demands.
+Deployment parse_past_deployment(const std::string& yaml, const std::filesystem::path& file);
 /// YAML with every key spelt out, which reads back the same.
 std::string deployment_yaml(const Deployment& deployment);
 

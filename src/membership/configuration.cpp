@@ -135,7 +135,7 @@ Configuration Configuration::founded_as(const config::Deployment& founding, cons
 }
 
 config::Deployment Configuration::founding() const {
-  return config::parse_deployment(pool_yaml, fmt::format("the pool.yaml of version {}", version));
+  return config::parse_past_deployment(pool_yaml, fmt::format("the pool.yaml of version {}", version));
 }
 
 std::uint64_t base_of(const Settings& founding) {

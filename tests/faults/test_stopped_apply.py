@@ -47,6 +47,18 @@ class StoppedApply(FaultTest):
         self.assertEqual(cells_of_first_site(pool), ["north", "-", "west"])
         pool.judge(may_alarm=True)
 
+    def test_stopped_apply_replaces_a_setting_that_an_earlier_release_allowed(self) -> None:
+        pool = self.serving(Pool(one_host=True))
+        pool.until("the store has its configuration", (pool.folder / "pool-config.json").exists)
+        stop_all(pool)
+        for stored in pool.folder / "pool-config.json", pool.folder / "applied.json":
+            edit(stored, r"advance_us: \d+", "advance_us: 1400")
+        ran = apply_stopped(pool, wanted(pool), check=False)
+        self.assertEqual(ran.status, 0, ran.output)
+        pool.start()
+        pool.expect_service()
+        pool.judge()
+
     @open_bug("O855")
     def test_stopped_apply_gives_carriers_more_users(self) -> None:
         pool = self.serving(Pool(etcd=True))
