@@ -65,9 +65,10 @@ std::string Health::why_unready() const {
   if (first.counters->get(Counter::fresh_datagrams) == received_before_ ||
       first.counters->get(Counter::datagrams_out) == sent_before_)
     causes += line(first, "it has not talked with another node yet");
-  // A site and its upper node hear each other whatever becomes of the servers.
+  // A site and its upper node hear each other whatever becomes of the servers. One that lacks the time is not
+  // listed as heard, and after a power cut all do.
   if ((first.id.kind() == NodeKind::kSite || first.id.kind() == NodeKind::kUpper) &&
-      serverless_looks_ >= longest_silence_)
+      serverless_looks_ >= longest_silence_ && first.counters->get(Counter::clock_unset) == 0)
     causes += line(first, "it hears no server");
   for (const Watched& node : nodes_) {
     for (const auto& [gauge, cause] : kHindrances) {
