@@ -75,10 +75,14 @@ Nanos estimation_cost(const Pusch& pusch, bool flat) {
   return static_cast<Nanos>(once + a_prb * pdu.rb_size);
 }
 
-Nanos code_block_cost(const Decoding& decoding, const nr::TransportFormat& format, bool flat, bool passed) {
+float decoder_nanos(const nr::TransportFormat& format, int receptions, bool passed) {
   const Terms terms = terms_of(format);
-  float sum = nanos(terms, decoding.reception_count == 1 ? kPassing : kCombined);
-  if (!passed) sum *= nanos(terms, kFailing) / nanos(terms, kPassing);
+  const float passing = nanos(terms, receptions == 1 ? kPassing : kCombined);
+  return passed ? passing : passing * (nanos(terms, kFailing) / nanos(terms, kPassing));
+}
+
+Nanos code_block_cost(const Decoding& decoding, const nr::TransportFormat& format, bool flat, bool passed) {
+  float sum = decoder_nanos(format, decoding.reception_count, passed);
   for (int at = 0; at < decoding.reception_count; ++at)
     sum += demapping_nanos(decoding.receptions[at].pusch, format.code_blocks, flat) / format.code_blocks;
   return static_cast<Nanos>(sum);

@@ -24,6 +24,8 @@ DecodeCost decode_cost(const Config& config, const Pusch& pusch);
 
 /// The LDPC decoder's, for one reception. `flat` says that the channel allows the receiver's flat path.
 Nanos estimation_cost(const Pusch& pusch, bool flat);
+/// For decoding one code block alone.
+float decoder_nanos(const nr::TransportFormat& format, int receptions, bool passed);
 /// For demapping one code block from all receptions, and decoding it. `format` is that of the first.
 Nanos code_block_cost(const Decoding& decoding, const nr::TransportFormat& format, bool flat, bool passed);
 

@@ -96,6 +96,16 @@ TEST(Simulator, ModelsNoPhyThatItsTablesDoNotHoldFor) {
   }
 }
 
+// Fewer blocks fail with more, and the table alone would make that cheaper.
+TEST(Simulator, MoreIterationsCostMoreTime) {
+  const auto busy = [](const char* limit) -> double {
+    return Simulator(small("", {"simulation.phy=real", "traffic.target_bler=0.3", limit}))
+        .check()
+        .json["pool_busy_s"];
+  };
+  EXPECT_GT(busy("decoder.max_iterations=50"), 1.05 * busy("decoder.max_iterations=8"));
+}
+
 TEST(Simulator, SlowerDecodingShowsInLatencyAndBusyTime) {
   const auto play = [](const char* cost) {
     return Simulator(small("", {"decoder.kind=tunable", cost})).check().json;

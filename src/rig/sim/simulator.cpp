@@ -9,6 +9,7 @@
 #include "phy/link_curve.h"
 #include "protocol/clock_check.h"
 #include "rig/assembly/assembly.h"
+#include "rig/sim/timed_phy.h"
 
 namespace ranpool::rig::sim {
 namespace {
@@ -90,7 +91,7 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
       random_(mix(scenario_.seed, kFaultSeed)),
       quiet_from_(scenario_.duration + scenario_.settings.deadline) {
   const protocol::Settings& settings = scenario_.settings;
-  for (int lane = 0; lane < crew_.lanes(); ++lane) phys_.push_back(phy::make_phy(settings.phy));
+  for (int lane = 0; lane < crew_.lanes(); ++lane) phys_.push_back(make_timed_phy(settings.phy));
   const auto add = [this](NodeId node) {
     // Dealt in turn, from the last lane: the first is the caller's, which also has the agenda.
     // Nodes that share storage share a lane.
