@@ -28,12 +28,12 @@ class CarrierCounters {
     kDownlinkBlank,
     kDownlinkPrbs,
     kDownlinkBytes,
+    kCell,  ///< at its site, and no count: the carrier's cell when its last change was over
   };
 
   std::int64_t get(Count count) const { return values_[count].load(std::memory_order_relaxed); }
-  void add(Count count, std::int64_t amount = 1) {
-    values_[count].store(get(count) + amount, std::memory_order_relaxed);
-  }
+  void set(Count count, std::int64_t value) { values_[count].store(value, std::memory_order_relaxed); }
+  void add(Count count, std::int64_t amount = 1) { set(count, get(count) + amount); }
 
   /// Of one block. Not a number is left out.
   void add_snr(float db) {

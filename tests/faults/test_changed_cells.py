@@ -69,6 +69,22 @@ class ChangedCells(FaultTest):
         pool.start()
         self.expect_new_users(pool, former, since)
 
+    def test_cell_keeps_its_users_through_a_crash_while_another_is_being_removed(self) -> None:
+        pool = self.two_cells()
+        change(pool, "roof,a,51 roof,c,51", pool.site, pool.upper)
+        pool.until("the last cell's users have ended", lambda: pool.upper.count("end") >= PLACES)
+        expect_carrier(pool, pool.site, 1)
+        since = now()
+        pool.until("each place has a user", lambda: len(users_of_second_cell(pool, since)) >= PLACES)
+        pool.kill(pool.upper)
+        change(pool, "roof,c,51", pool.site)
+        pool.kill(pool.site)
+        users, since = users_of_second_cell(pool, since), now()
+        pool.start()
+        expect_carrier(pool, pool.site, 1)
+        self.assertLessEqual(users_of_second_cell(pool, since), users)
+        pool.judge()
+
     def test_radio_gets_no_slot_of_a_removed_cell(self) -> None:
         pool = self.two_cells()
         pool.cut_from_etcd(pool.upper)

@@ -1,28 +1,31 @@
 #include "daemon/ends/cell_change.h"
 
-#include <numeric>
 #include <utility>
 
+#include "node/carrier_counters.h"
+
 namespace ranpool::daemon {
-namespace {
 
 using protocol::Cells;
 
-std::uint64_t digest_of(const Cells& cells) {
-  return cells == Cells{} ? 0 : std::accumulate(cells.ids.begin(), cells.ids.end(), std::uint64_t{0}, mix);
-}
-
-}  // namespace
-
-CellChange::CellChange(const protocol::Settings& settings, int site, std::uint64_t& saved, bool has_ues)
+CellChange::CellChange(const protocol::Settings& settings, int site, node::Host* host, bool has_ues)
     : site_(site),
       users_per_carrier_(settings.users_per_carrier),
-      saved_(saved),
+      host_(host),
       own_(Cells::of(settings, site)),
-      // A digest does not say which cell has changed, so that may be any but the pool's first.
-      upper_(saved == digest_of(own_) ? own_ : Cells{}),
-      is_former_(settings.users_per_site()) {
+      is_former_(settings.users_per_site()),
+      former_ues_(settings.carriers_per_site) {
+  for (std::size_t eaxc = 0; eaxc < former_ues_.size(); ++eaxc) {
+    if (const node::CarrierCounters* its = saved(eaxc))
+      upper_.ids[eaxc] = static_cast<protocol::CellId>(its->get(node::CarrierCounters::kCell));
+  }
   if (has_ues) set_former_where_not(upper_);
+}
+
+node::CarrierCounters* CellChange::saved(std::size_t eaxc) const {
+  return host_ == nullptr
+             ? nullptr
+             : host_->carrier_counters(static_cast<CarrierId>(site_ * former_ues_.size() + eaxc));
 }
 
 void CellChange::follow(const protocol::Settings& settings) {
@@ -31,7 +34,7 @@ void CellChange::follow(const protocol::Settings& settings) {
 
 void CellChange::on_upper_cells(const Cells& cells) {
   upper_ = cells;
-  save_if_over();
+  for (std::size_t eaxc = 0; eaxc < former_ues_.size(); ++eaxc) save_if_over(eaxc);
 }
 
 void CellChange::set_former_where_not(const Cells& last) {
@@ -41,13 +44,15 @@ void CellChange::set_former_where_not(const Cells& last) {
 }
 
 void CellChange::set_former(std::size_t place, bool is_former) {
-  former_ues_ += (is_former ? 1 : 0) - (is_former_[place] ? 1 : 0);
+  former_ues_[place / users_per_carrier_] += (is_former ? 1 : 0) - (is_former_[place] ? 1 : 0);
   is_former_[place] = is_former;
-  save_if_over();
+  save_if_over(place / users_per_carrier_);
 }
 
-void CellChange::save_if_over() {
-  if (former_ues_ == 0 && own_ == upper_) saved_ = digest_of(own_);
+void CellChange::save_if_over(std::size_t eaxc) {
+  node::CarrierCounters* its = saved(eaxc);
+  if (its != nullptr && former_ues_[eaxc] == 0 && own_.ids[eaxc] == upper_.ids[eaxc])
+    its->set(node::CarrierCounters::kCell, own_.ids[eaxc]);
 }
 
 }  // namespace ranpool::daemon

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <vector>
 
+#include "node/node.h"
 #include "protocol/cells.h"
 
 namespace ranpool::daemon {
@@ -10,9 +13,9 @@ namespace ranpool::daemon {
 /// the cells that the application does not know yet. Places count from the site's first.
 class CellChange {
  public:
-  /// `saved` outlives the node's crashes, and is 0 at first. A site that `has_ues` may have had other cells
-  /// in its last life.
-  CellChange(const protocol::Settings& settings, int site, std::uint64_t& saved, bool has_ues);
+  /// `host` outlives it, and its carriers' counters outlive the node's crashes. A site that `has_ues` may
+  /// have had other cells in its last life.
+  CellChange(const protocol::Settings& settings, int site, node::Host* host, bool has_ues);
 
   void follow(const protocol::Settings& settings);
   void on_upper_cells(const protocol::Cells& cells);
@@ -21,21 +24,22 @@ class CellChange {
   bool is_agreed(std::size_t place) const {
     return own_.ids[place / users_per_carrier_] == upper_.ids[place / users_per_carrier_];
   }
-  bool has_former_ues() const { return former_ues_ > 0; }
+  bool has_former_ues() const { return std::ranges::any_of(former_ues_, std::identity()); }
   bool is_former(std::size_t place) const { return is_former_[place]; }
   void set_former(std::size_t place, bool is_former);
 
  private:
   void set_former_where_not(const protocol::Cells& last);
-  void save_if_over();
+  node::CarrierCounters* saved(std::size_t eaxc) const;
+  void save_if_over(std::size_t eaxc);
 
   int site_;
   std::size_t users_per_carrier_;
-  std::uint64_t& saved_;  ///< a digest of the cells when their last change was over
+  node::Host* host_;
   protocol::Cells own_;
   protocol::Cells upper_;
   std::vector<bool> is_former_;
-  int former_ues_ = 0;
+  std::vector<int> former_ues_;  ///< by carrier
 };
 
 }  // namespace ranpool::daemon

@@ -56,10 +56,7 @@ protocol::CheckedPusch check_pdu(const phy::UplinkCarrier& carrier, Slot slot, c
 FapiMac::State::State(const Settings& settings, SurvivingLayout&& layout)
     : log(layout.take<UndoLog::State>()),
       windows(layout.take<UeWindow>(settings.users_per_site())),
-      cells(layout.take<std::uint64_t>()),
-      size(layout.size()) {
-  static_assert(sizeof(UndoLog::State) % sizeof(UeWindow) == 16, "`cells` must not add to the size");
-}
+      size(layout.size()) {}
 
 template <typename Change>
 void FapiMac::edit(UserId user, Change&& change) {
@@ -72,7 +69,7 @@ void FapiMac::edit(UserId user, Change&& change) {
 }
 
 FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
-                 node::Counters& counters, fapi::Site& site, bool has_served)
+                 node::Counters& counters, fapi::Site& site, bool has_served, node::Host* host)
     : settings_(&deployment.settings),
       first_user_(index * deployment.settings.users_per_site()),
       most_prbs_(protocol::most_block_prbs(deployment.settings)),
@@ -81,7 +78,7 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
       counters_(counters),
       site_(site),
       ues_(state.windows.size()),
-      cells_(deployment.settings, index, state.cells.front(), has_served),
+      cells_(deployment.settings, index, host, has_served),
       requests_(deployment.settings.carriers_per_site),
       has_lost_state_(site.has_kept_ues() && !has_served) {
   request_.reserve(Settings::kMaxBlocksPerPlan);

@@ -30,14 +30,13 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
 
     std::span<UndoLog::State> log;
     std::span<UeWindow> windows;
-    std::span<std::uint64_t> cells;  ///< CellChange's. Zeroed padding before 0.7.1
     std::size_t size;
   };
 
   /// The arguments outlive it. If an earlier life `has_served`, and the site has not kept its UEs, they
-  /// leave.
+  /// leave. `host` is as for CellChange.
   FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
-          node::Counters& counters, fapi::Site& site, bool has_served);
+          node::Counters& counters, fapi::Site& site, bool has_served, node::Host* host = nullptr);
 
   void on_credit(const fapi::Credit& credit) override { credit_ = credit; }
   std::optional<std::int64_t> buffer_status() const override { return site_.buffer_status(); }

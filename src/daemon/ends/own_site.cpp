@@ -54,7 +54,7 @@ struct SiteParts {
         state(deployment.settings, SurvivingLayout(surviving)),
         log(state.log.front(), host.history()) {
     mac = std::make_unique<FapiMac>(deployment, index, state, log, host.counters(), site,
-                                    ru::KeptMemory::has_users(surviving.subspan(state.size)));
+                                    ru::KeptMemory::has_users(surviving.subspan(state.size)), &host);
     radio = ru::make_subcarrier_radio(deployment.settings.phy,
                                       std::make_unique<FrontEnd>(deployment.settings, *mac, site));
     const protocol::TellProgram tell_both = [this, tell](const protocol::Edition& later) {
