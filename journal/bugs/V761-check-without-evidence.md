@@ -4,10 +4,10 @@
 
 **Found by** a model that read the journal.
 
-**How it showed.** If an outside application dies before its first downlink block, no slot counts as blank (V63). Two more were seen in live runs. A server's clock drifted by 55 us, and 839 ACKs read as earlier than their second copies. A site whose state was rolled back was taken to break promise 1.
+**How it showed.** If an outside application died before its first downlink block, no slot counted as blank (V63), and the run was held. Two more were seen in live runs. A server's clock drifted by 55 us, and 839 ACKs read as earlier than their second copies. A site whose state was rolled back was taken to break promise 1.
 
 **Cause.** Blanks are estimated from what the application had handed in. `gather` knows one offset for each life of a clock, and nothing of a rollback.
 
-**Tried.** One simulated reboot with an old state kept promise 1. The drift was not played again. Counting every unasked slot as blank was rejected in V63.
+**Fix.** A run is not held if its application handed in nothing and was away for over 0.5% of the slots. The drift was seen before servers recorded which copy caused each ACK, and `gather.Drift.*` shows that it now breaks no promise. The rollback is open.
 
-**Test.** `check.Downlink.OfAnOutsideApplicationThatDiedBeforeItsFirstBlockIsNotHeld` shows the first.
+**Test.** `check.Downlink.OfAnOutsideApplicationThatDiedBeforeItsFirstBlockIsNotHeld`.

@@ -22,7 +22,8 @@ void write_out(std::string_view text) {
 void add_check(CLI::App& app, ExitStatus& status) {
   CLI::App* command = app.add_subcommand("check", "Check a run's recorded history against the five promises");
   command->footer(
-      "Writes report.json and report.html in DIR. Exits with 0 if the promises held, and 1 if one broke.\n\n"
+      "Writes report.json and report.html in DIR. Exits with 0 if the promises held, and 1 if one broke.\n"
+      "Lateness that the report excuses does not count.\n\n"
       "Example:\n  ranpool check out");
   auto dir = std::make_shared<std::string>();
   command->add_option("DIR", *dir, kDirHelp)->required();

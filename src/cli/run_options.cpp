@@ -89,7 +89,7 @@ void RunOptions::add_to(CLI::App& command) {
 
 void RunOptions::add_out_to(CLI::App& command) {
   command.add_option("--out", out, "The folder for the results")->required()->type_name("DIR");
-  command.add_flag("--force", force, "Replace an earlier run in DIR");
+  command.add_flag("--force", force, "Replace an earlier run in DIR, but never a deployed pool");
 }
 
 void RunOptions::prepare_out(bool is_configuring) const {
