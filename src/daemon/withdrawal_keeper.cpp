@@ -11,16 +11,12 @@ constexpr Millis kBetweenLooks(1000);
 // The node may be waiting for the first answer.
 constexpr Millis kBetweenFirstTries(100);
 
-/// Returns whether the store has all of `text` by now.
-bool add_to(MapStore& store, const std::string& text, const std::stop_token& stop) try {
-  const MapStore::Stored stored = store.read(stop);
-  ops::KeyWithdrawals all(0);
-  all.merge(stored.text.value_or(""));
-  all.merge(text);
-  return all.text() == stored.text || store.replace(stored, all.text(), stop);
+/// `all` includes what is `stored`.
+void add_to(MapStore& store, const MapStore::Stored& stored, const std::string& all,
+            const std::stop_token& stop) try {
+  if (all != stored.text.value_or("")) store.replace(stored, all, stop);
 } catch (const std::exception&) {
-  // The node tells of a store or a disk that fails in other ways.
-  return false;
+  // The next look tries again.
 }
 
 }  // namespace
@@ -42,10 +38,13 @@ WithdrawalKeeper::WithdrawalKeeper(const std::filesystem::path& folder, ops::Key
         {false, "it ignores the sites until the map's store or a peer has said which keys are revoked"});
 }
 
-bool WithdrawalKeeper::learn(MapStore& store, const std::stop_token& stop) try {
-  if (keys_.withdraw(store.read(stop).text.value_or("")) && !has_told_.exchange(true)) {
+bool WithdrawalKeeper::learn(MapStore& store, MapStore::Stored& stored, const std::stop_token& stop) try {
+  stored = store.read(stop);
+  const bool is_old = keys_.withdraw(stored.text.value_or(""));
+  if (!has_told_.exchange(is_old) && is_old) {
+    // While it runs, the newest file is most likely on its way.
     news_.post(
-        {true,
+        {!keys_.are_known,
          "its key file is old, and it refuses the keys in it that the pool has since revoked or retired. "
          "Copy the newest `master` to this host"});
   }
@@ -53,18 +52,19 @@ bool WithdrawalKeeper::learn(MapStore& store, const std::stop_token& stop) try {
   if (&store == stores_.back().get()) keys_.are_known = true;
   return true;
 } catch (const std::exception&) {
+  // The node tells of a store or a disk that fails in other ways.
   return false;
 }
 
+// It never stops looking: a peer may write only later, and the store may be restored.
 void WithdrawalKeeper::keep(MapStore& store, std::promise<void> first_try, const std::stop_token& stop) {
-  bool has_learnt = learn(store, stop);
+  MapStore::Stored stored;
+  bool has_read = learn(store, stored, stop);
   first_try.set_value();
-  for (std::string saved; !stop.stop_requested();
-       membership::pause_for(has_learnt ? kBetweenLooks : kBetweenFirstTries, stop)) {
-    has_learnt = has_learnt || learn(store, stop);
-    if (const std::string text = keys_.withdrawals();
-        has_learnt && text != saved && add_to(store, text, stop))
-      saved = text;
+  while (!stop.stop_requested()) {
+    if (has_read) add_to(store, stored, keys_.withdrawals(), stop);
+    membership::pause_for(keys_.are_known ? kBetweenLooks : kBetweenFirstTries, stop);
+    has_read = !stop.stop_requested() && learn(store, stored, stop);
   }
 }
 

@@ -23,7 +23,7 @@ class WithdrawalKeeper {
  private:
   void keep(membership::MapStore& store, std::promise<void> first_try, const std::stop_token& stop);
   /// Returns whether the store has answered.
-  bool learn(membership::MapStore& store, const std::stop_token& stop);
+  bool learn(membership::MapStore& store, membership::MapStore::Stored& stored, const std::stop_token& stop);
 
   ops::KeyWatch& keys_;
   live::News& news_;

@@ -49,12 +49,13 @@ std::string KeyWatch::withdrawals() const {
 
 bool KeyWatch::withdraw(const std::string& text) {
   std::unique_lock lock(mutex_);
+  const KeyFile master = sources_.front().taken;
+  const std::optional<KeyFile> before = withdrawals_.without_them(master);
   withdrawals_.merge(text);
-  const KeyFile& master = sources_.front().taken;
-  if (withdrawals_.without_them(master) == master) return false;
+  const std::optional<KeyFile> after = withdrawals_.without_them(master);
   lock.unlock();
-  hold();
-  return true;
+  if (after != before) hold();
+  return after != master;
 }
 
 KeyWatch::BySite KeyWatch::revoked() const {

@@ -106,6 +106,26 @@ class KeyChanges(FaultTest):
         self.expect_unheard(pool, stolen)
         self.assertEqual(stolen.count("pass", since=since), 0)
 
+    def test_running_nodes_learn_of_a_revocation_that_reaches_the_store_late(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2, etcd=True))
+        keys(pool, "revoke", "site-1")
+        hand_out(pool, pool.upper)
+        pool.expect("it hears nobody", lambda: pool.sites[1].get("/readyz")[0] == 503)
+        self.expect_unheard(pool, pool.sites[1])
+
+    def test_restored_store_is_given_the_revocations_again(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2, etcd=True))
+        etcd = pool.etcd
+        assert etcd
+        before = etcd.snapshot()
+        keys(pool, "revoke", "site-1")
+        hand_out(pool, *pool.servers, pool.upper)
+        pool.until("the store has it", lambda: "revoked" in etcd.text("/withdrawn-keys"))
+        pool.allow(0.3)
+        etcd.restore(before)
+        pool.until("etcd answers", etcd.answers)
+        pool.expect("it is written back", lambda: "revoked" in etcd.text("/withdrawn-keys"))
+
     def test_server_that_was_off_through_a_rotation_catches_up(self) -> None:
         pool = self.with_own_keys(Pool())
         off = pool.servers[0]
@@ -166,8 +186,11 @@ class KeyChanges(FaultTest):
         hand_out(pool, *pool.nodes)
         keys(pool, "revoke", stolen.name)
         # So that the servers acknowledge blocks of which the upper node has no word from the site.
-        hand_out(pool, pool.upper)
+        heal = pool.cut_from_etcd(pool.upper)
+        copy_to(pool.upper)
+        pool.until("it has the file", lambda: pool.upper.metric("key_version") == 2)
         pool.serve(10, stolen)
+        heal()
         hand_out(pool, *pool.servers)
         pool.kill(stolen)
         pool.command("remove", stolen, "--force")

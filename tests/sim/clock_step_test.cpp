@@ -263,9 +263,7 @@ TEST_P(AllHosts, GetThePoolsTimeFromAnyOneNodeAfterALeapSecond) {
     most.clock(most.all, 0.02, -kSecondUs);
     Pool one = most;
     spare_only(most, node, 0.08);
-    // One site of several cannot move the others, so it is back once it has stood still for that second.
-    const bool is_outvoted = most.sites > 1 && node == most.all[0];
-    expect_usual_rate(most, millis(is_outvoted ? 1430 : 130) + kBackWithin);
+    expect_usual_rate(most, millis(130) + kBackWithin);
     one.stop("reboot", {node}, 0.05, 0.01);
     expect_usual_rate(one, millis(60) + kBackWithin);
   }

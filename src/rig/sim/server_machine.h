@@ -66,6 +66,7 @@ class ServerMachine final : public Machine {
     void step_clock(Nanos by) override { whole.step_clock(by); }
     Nanos steady_lead() const override { return whole.steady_lead(); }
     Nanos host_clock_lead() const override { return whole.host_clock_lead(); }
+    std::optional<node::LastLead> last_lead() const override { return whole.last_lead(); }
     bool prefault() const override { return false; }
     bool checks_invariants() const override { return whole.checks_invariants(); }
     history::Recorder& history() override { return whole.history(); }
