@@ -117,6 +117,29 @@ class GatheredVerdicts(FaultTest):
         # A busy host makes other slots late, so the exit status cannot tell.
         self.assertEqual(len(read_json("run/run.json")["faults"]), 4, "only these excuse a slot")
 
+    def test_site_that_was_rolled_back_is_no_breach(self) -> None:
+        pool = self.use(Pool(rig=("site", "upper"), settings={"traffic.uplink_load": 0.1}))
+        pool.start()
+        serve(pool)
+        pool.pause(pool.site)
+        old = {path: path.read_bytes() for path in pool.site.host.memory.iterdir()}
+        pool.resume(pool.site)
+        # Its history lacks the blocks that follow.
+        pool.site.host.fail_disk("history", writes=True)
+        serve(pool)
+        pool.kill(pool.site)
+        pool.site.host.fail_disk()
+        for path, content in old.items():
+            path.write_bytes(content)
+        pool.start()
+        serve(pool)
+        for nodes in pool.sites, pool.running():
+            pool.stop(*nodes)
+        ranpool("gather", *pool.folders(), "--out", "run")
+        ran = ranpool("check", "run", check=False)
+        promises = read_json("run/report.json")["promises"]
+        self.assertLessEqual({name for name, held in promises.items() if not held}, {"on_time"}, ran.output)
+
     def test_pool_that_stops_before_an_event_can_be_checked(self) -> None:
         pool = self.start("[{at_s: 60, do: surge, uplink_load: 0.05, for_s: 0.01}]")
         status, _ = verdict(pool)

@@ -158,12 +158,13 @@ void DeliveryCheck::on(const history::Noted& found, NodeId node) {
 
 bool DeliveryCheck::was_there_unrecorded(const User& user, Nanos time) const {
   const NodeId site = NodeId::site(site_);
-  const std::vector<Nanos>& forgot = run_.history.notes(site).forgot;
   const Nanos until = run_.unrecorded_until(site, time);
-  const auto next_start = std::ranges::lower_bound(forgot, until);
-  // The history cannot say which start afresh ended a user that it has no attempt of.
-  return until != kLongAgo && next_start != forgot.end() &&
-         (user.blocks.empty() || user.forgotten <= *next_start);
+  const HistoryGap* end = run_.unrecorded_end(site);
+  if (until == kLongAgo || (end != nullptr && end->to == until)) return false;
+  // The site came back with no state or an old one, and either ends its users.
+  const auto last = std::find_if(user.blocks.rbegin(), user.blocks.rend(),
+                                 [](const Block& block) { return block.offered != kNever; });
+  return last == user.blocks.rend() || last->offered <= until + run_.clock_doubt;
 }
 
 bool DeliveryCheck::is_undecided(NodeId node, Nanos from, Nanos to) {
