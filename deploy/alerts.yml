@@ -144,6 +144,17 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of admitted attempts miss their deadline"
           description: "Look at the cause. `no_grant`: servers, links or clocks. `unsent`: the site's host. `no_verdict`: loss, or a server's stalls."
+      - alert: RanpoolPlansUnanswered
+        expr: >-
+          sum(rate(ranpool_refused_for_no_answer_total[1m]) or irate(ranpool_refused_for_no_answer_total[3m]))
+          / sum((rate(ranpool_refused_for_no_answer_total[1m]) or irate(ranpool_refused_for_no_answer_total[3m]))
+          + (rate(ranpool_acked_total[1m]) or irate(ranpool_acked_total[3m]))
+          + (rate(ranpool_failed_total[1m]) or irate(ranpool_failed_total[3m]))) > 0.001
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Sites refuse {{ $value | humanizePercentage }} of attempts because no server answers in time"
+          description: "Servers are down or swamped, a link is cut or slow, or a site's clock is wrong."
       - alert: RanpoolSiteUnserved
         expr: >-
           (rate(ranpool_missed_total[30s]) or irate(ranpool_missed_total[3m]))

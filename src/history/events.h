@@ -29,8 +29,9 @@ struct Attempt {
   std::uint8_t more_layers = 0;  ///< beyond the first
 
   int layers() const { return 1 + more_layers; }
-  bool held_back = false;  ///< it had waited for the site's credit, which counts as one refusal
-  Nanos stretch = 0;       ///< as in ru::Outcome. Releases before 0.7.1 have 0
+  bool held_back = false;      ///< it had waited for the site's credit, which counts as one refusal
+  Nanos stretch = 0;           ///< as in ru::Outcome. Releases before 0.7.1 have 0
+  bool is_unanswered = false;  ///< its site refused it, since no server had answered by the slot's end
 };
 
 /// Server: it has the block in memory, and keeps it until the upper layers confirm it.

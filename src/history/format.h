@@ -66,7 +66,7 @@ void fields(auto& io, StoredAttempt& e) {
              e.first_try, e.clock_offset);
   io.word(e.digest);
   for (Nanos* time : {&e.t, &e.samples_sent, &e.created}) io.time_near(e.slot, *time);
-  io.last_numbers(e.gives_up, e.more_layers, e.held_back, e.stretch);
+  io.last_numbers(e.gives_up, e.more_layers, e.held_back, e.stretch, e.is_unanswered);
 }
 void fields(auto& io, Hold& e) {
   io.numbers(e.user, e.seq, e.t);

@@ -52,15 +52,18 @@ bool SharedRuntime::hand_in(const Received& received, Nanos now) {
   return true;
 }
 
-void SharedRuntime::receive() {
+void SharedRuntime::receive(Nanos until) {
   for (int batch = 0; batch < kMaxBatchesBeforeTurn; ++batch) {
-    const std::span<const Received> burst = port_->receive();
-    if (burst.empty() && !port_->has_more()) return;
-    const Nanos now = timebase_.now();
-    for (const Received& received : burst) {
-      if (!hand_in(received, now)) nodes_.front().reject(received.datagram);
+    if (unread_.empty()) unread_ = port_->receive();
+    if (unread_.empty() && !port_->has_more()) return;
+    const Nanos start = timebase_.now();
+    for (Nanos now = start; !unread_.empty();) {
+      if (!hand_in(unread_.front(), now)) nodes_.front().reject(unread_.front().datagram);
+      unread_ = unread_.subspan(1);
+      if (until != kNever) now = timebase_.now();
+      if (now >= until) return;
     }
-    if (!port_->has_more() && timebase_.now() - now < kGatherTime) return;
+    if (!port_->has_more() && timebase_.now() - start < kGatherTime) return;
   }
 }
 
@@ -83,10 +86,11 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
   std::ranges::transform(nodes_, dues_.begin(), &HostedNode::due);
   Idler idler(*port_, environment_->polls());
   Nanos received = kLongAgo;
+  Nanos read_until = kNever;
   for (Nanos now = timebase_.now(); !stop.load(std::memory_order_relaxed);) {
     const Nanos start = now;
     if (now - received >= kFreshFor) {
-      receive();
+      receive(read_until);
       received = now = timebase_.now();
     }
     const auto least = std::ranges::min_element(dues_);
@@ -101,7 +105,11 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
         unsent_.emplace_back(&next, due);
         first_unsent_ = std::min(first_unsent_, now);
       }
-      now = timebase_.now();
+      const Nanos began = std::exchange(now, timebase_.now());
+      // A site must read its verdicts before their deadline. But an upper node's reading calls the
+      // application, and must not keep the downlink waiting. It has at least as long as the turns take.
+      if (by_id_.front().first.kind() == NodeKind::kUpper)
+        read_until = std::max(std::ranges::min(dues_), now + (now - began));
     }
     if (!has_work && unsent_.empty()) {
       idler.idle(timebase_, due);

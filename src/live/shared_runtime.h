@@ -20,7 +20,8 @@ class SharedRuntime {
 
  private:
   std::optional<std::size_t> find(NodeId id) const;
-  void receive();
+  /// Leaves the rest unread once it is `until`.
+  void receive(Nanos until);
   bool hand_in(const Received& received, Nanos now);
   /// Returns the time at its end.
   Nanos flush(Nanos start);
@@ -36,6 +37,7 @@ class SharedRuntime {
   std::vector<Nanos> dues_;
   /// The nodes that have had a turn since the last flush, each with when that was due.
   std::vector<std::pair<HostedNode*, Nanos>> unsent_;
+  std::span<const Received> unread_;  ///< of the port's last burst
   Nanos first_unsent_ = kNever;
   Nanos busy_ = 0;
 };

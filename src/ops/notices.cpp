@@ -64,6 +64,8 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
            "nanoseconds behind the spool's bound: it is full, or its disk is slow"},
           {Counter::spool_torn_files, warn, "spool files ended in a torn record, as a power cut leaves them"},
           {Counter::spool_restored_blocks, info, "blocks restored from the spool"},
+          {Counter::refused_for_no_answer, warn, "attempts refused: no server answered the plan in time"},
+          {Counter::refused_for_upper, warn, "attempts refused: the upper node's thread is full"},
           {Counter::missed_no_grant, warn, "attempts missed: no server answered the plan"},
           {Counter::missed_unsent, warn, "attempts missed: the site did not send their samples in time"},
           {Counter::missed_no_verdict, warn, "attempts missed: no verdict by the deadline"},

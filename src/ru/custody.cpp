@@ -283,6 +283,8 @@ bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
       return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });
     case Safe::kType:
       return for_each_entry<Safe>(payload, [&](const Safe& safe) { return marks_.on_safe(safe.block); });
+    case Intake::kType:
+      return for_each_entry<Intake>(payload, [&](const Intake& intake) { intake_.on_intake(intake); });
     case Vacancy::kType:
       return for_each_entry<Vacancy>(payload,
                                      [&](const Vacancy& vacancy) { return marks_.on_vacancy(vacancy); });

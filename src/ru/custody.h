@@ -3,6 +3,7 @@
 #include <boost/range/irange.hpp>
 
 #include "ru/holder_watch.h"
+#include "ru/intake_bucket.h"
 #include "ru/mark_reporter.h"
 
 namespace ranpool::ru {
@@ -36,6 +37,7 @@ class Custody {
   }
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
+  IntakeBucket& intake() { return intake_; }
   Nanos on_time() { return recaller_.on_time(); }
 
   /// For a datagram that is another part's to read. If it is the upper node's, it shows that that node lives.
@@ -89,6 +91,7 @@ class Custody {
   void on_withdrawn(protocol::Withdrawn::Cause cause);
 
   protocol::Context& context_;
+  IntakeBucket intake_{context_.settings};
   Mac& mac_;
   KeptMemory memory_;
   KeptSamples kept_;

@@ -30,6 +30,7 @@ struct Outcome {
   bool waits_for_mark = false;
   bool in_part = false;  ///< as protocol::Verdict::in_part, of its first NACK
   Nanos stretch = 0;     ///< of a missed one: how much later than usual its server let its samples leave
+  bool is_unanswered = false;  ///< as in history::Attempt
 };
 
 /// Whether a user may start the block with this number. One that may not leaves, or its count would run into

@@ -89,15 +89,18 @@ class PlanLimit {
     if (slots_lost_ > kSlotsOfACrash) most_ = std::clamp<std::size_t>(sent / 2, 1, most_);
   }
 
-  /// The indices of the blocks to ask for, in order: the ones that have waited longest.
-  std::span<const std::uint16_t> choose(Slot slot, std::span<const PlannedBlock> blocks) {
+  /// The indices of the blocks to ask for, in order: the ones that have waited longest. The upper node takes
+  /// `intake` at most.
+  std::span<const std::uint16_t> choose(Slot slot, std::span<const PlannedBlock> blocks,
+                                        std::size_t intake = SIZE_MAX) {
     // Nobody answers an empty plan, and no forgotten block is given up while the credit is short.
     empty_plans_ = blocks.empty() ? std::min(empty_plans_ + 1, kIdleSlots) : 0;
     if (empty_plans_ == kIdleSlots && credit().is_short) on_answer({}, {});
-    const std::size_t limit = this->limit();
+    const std::size_t limit =
+        std::min(blocks.size() <= std::min(short_plan_, most_) ? blocks.size() : this->limit(), intake);
     chosen_.resize(blocks.size());
     std::iota(chosen_.begin(), chosen_.end(), 0);
-    if (chosen_.size() <= std::max(limit, std::min(short_plan_, most_))) return chosen_;
+    if (chosen_.size() <= limit) return chosen_;
     const auto claim = [&](std::uint16_t index) { return std::pair(blocks[index].waited, mix(slot, index)); };
     std::ranges::nth_element(chosen_, chosen_.begin() + static_cast<std::ptrdiff_t>(limit), std::greater{},
                              claim);

@@ -52,7 +52,9 @@ void Uplink::plan(Slot slot) {
   RANPOOL_INVARIANT(context_, "a slot's attempts end before its room is used again", open.attempts.empty());
   open.slot = slot;
   open.pair = header.pair;
-  const std::span<const std::uint16_t> chosen = limit_.choose(slot, blocks);
+  const std::size_t intake = custody_.intake().start_plan();
+  const std::span<const std::uint16_t> chosen = limit_.choose(slot, blocks, intake);
+  custody_.intake().spend(chosen.size());
   open.attempts = {context_.arena, chosen.size()};
   open.undecided = open.attempts.size();
   if (open.attempts.size() < chosen.size()) context_.count(node::Counter::out_of_memory);
@@ -62,7 +64,9 @@ void Uplink::plan(Slot slot) {
       attempt.block = blocks[index];
       attempt.outcome.t = context_.settings.deadline_of(slot);
     } else {
-      context_.count(node::Counter::refused_for_plan_limit);
+      const bool is_for_upper = chosen.size() == intake;
+      if (is_for_upper) open.turned_away.add(blocks[index]);
+      context_.count(is_for_upper ? node::Counter::refused_for_upper : node::Counter::refused_for_plan_limit);
       mac_.on_outcome(blocks[index], {.end = End::kRefused,
                                       .t = context_.now,
                                       .server = {},
@@ -127,7 +131,7 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   wanted.id = section.id;
   const bool has_usual_width = std::exchange(wanted.width, section.width) == section.width;
   if (section != wanted) return false;
-  if (attempt.ended || attempt.section.width != 0) return true;
+  if (attempt.is_answered()) return true;
   if (open->captured) {
     open->turned_away.add(attempt.block);
     return true;
@@ -160,14 +164,18 @@ bool Uplink::on_pace(const node::Datagram& datagram, const protocol::Pace& pace)
 bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal) {
   OpenSlot* open = find(slot);
   if (open == nullptr || datagram.arrived > context_.settings.deadline_of(slot)) return true;
+  if (refusal.index == protocol::kWholePlan && datagram.envelope.from == open->pair.standby) {
+    refuse_for_standby(*open, datagram.arrived);
+    return true;
+  }
   if (refusal.index >= open->attempts.size() || !open->pair.has(datagram.envelope.from) ||
       !is_valid(refusal.cause))
     return false;
   Attempt& attempt = open->attempts[refusal.index];
-  if (attempt.ended || attempt.section.width != 0) return true;
+  if (attempt.is_answered()) return true;
   open->turned_away.add(attempt.block);
-  // Like a late grant, it leaves the attempt to be missed.
-  if (datagram.arrived > slot_end(slot)) return true;
+  // Like a late grant, it leaves the attempt unanswered.
+  if (attempt.ended || datagram.arrived > slot_end(slot)) return true;
   attempt.outcome.server = datagram.envelope.from;
   RANPOOL_INVARIANT(context_, "an attempt is granted or refused once", open->undecided > 0);
   --open->undecided;
@@ -178,6 +186,35 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
   }
   end(attempt, End::kRefused, datagram.arrived);
   return true;
+}
+
+// Samples that have begun to leave go on, since half a block would be lost work.
+void Uplink::refuse_for_standby(OpenSlot& open, Nanos when) {
+  if (context_.now >= slot_end(open.slot) || open.early.bytes_done() + open.stream.bytes_done() > 0) return;
+  open.early = {};
+  open.stream = {};
+  open.granted = {};
+  open.undecided = 0;
+  open.limit_told = false;
+  for (Attempt& attempt : open.attempts) {
+    if (attempt.ended) continue;
+    attempt.section = {};
+    attempt.samples = {};
+    attempt.outcome.server = open.pair.standby;
+    open.turned_away.add(attempt.block);
+    context_.count(node::Counter::refused_for_port);
+    end(attempt, End::kRefused, when);
+  }
+}
+
+// They stay undecided for the plan's limit, which an answer that comes too late must still lower.
+void Uplink::refuse_unanswered(OpenSlot& open) {
+  for (Attempt& attempt : open.attempts) {
+    if (attempt.ended || attempt.is_answered()) continue;
+    attempt.outcome.is_unanswered = true;
+    context_.count(node::Counter::refused_for_no_answer);
+    end(attempt, End::kRefused, slot_end(open.slot));
+  }
 }
 
 bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict) {
@@ -241,7 +278,7 @@ void Uplink::end(Attempt& attempt, End how, Nanos when) {
   attempt.foreseen = {};
   attempt.outcome.end = how;
   attempt.outcome.t = when;
-  if (how == End::kMissed) chooser_.on_miss();
+  if (how == End::kMissed || attempt.outcome.is_unanswered) chooser_.on_miss();
   failing_.on_outcome(attempt.block.pusch.carrier, how);
   if (auto* counters = context_.host.carrier_counters(attempt.block.pusch.carrier))
     count_for_carrier(*counters, attempt.block.pusch, how);
@@ -369,6 +406,7 @@ Nanos Uplink::capture(OpenSlot& open) {
       works_ahead ? slot_start(open.slot) + phase_ * 3 / 4 + std::min<Nanos>(open.window.start, 0) : end;
   open.captured |= now >= due || (works_ahead && open.granted.antenna_prbs > phy::kMaxPrbs);
   if (open.captured) {
+    if (open.undecided > 0 && open.received == 0) refuse_unanswered(open);
     if (open.received == open.attempts.size()) {
       if (!open.awaits_radio) return kNever;
       if (!open.stream.done()) return now + kRadioPoll;

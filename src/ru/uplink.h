@@ -47,6 +47,8 @@ class Uplink {
     bool is_streamed = false;
     bool is_measured = false;
     bool ended = false;
+
+    bool is_answered() const { return section.width != 0 || (ended && !outcome.is_unanswered); }
   };
   struct OpenSlot {
     Slot slot = slot_at(kLongAgo);
@@ -89,6 +91,8 @@ class Uplink {
   Nanos advance(OpenSlot& open);
   void take_ack(OpenSlot& open, Attempt& attempt, const Ack& ack);
   void end(Attempt& attempt, history::End how, Nanos when);
+  void refuse_unanswered(OpenSlot& open);
+  void refuse_for_standby(OpenSlot& open, Nanos when);
   void tell_limit(OpenSlot& open);
   void close(OpenSlot& open);
 

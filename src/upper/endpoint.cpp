@@ -7,6 +7,7 @@
 #include "protocol/cells.h"
 #include "protocol/clock_check.h"
 #include "protocol/subject.h"
+#include "upper/intake_limit.h"
 #include "upper/submission.h"
 #include "upper/submission_limit.h"
 #include "upper/succession.h"
@@ -48,6 +49,7 @@ class Endpoint final : public node::Node {
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (!is_serving_) return;
+    intake_.on_datagram(now - datagram.arrived);
     const bool is_server = context_.is_server(datagram.envelope.from);
     if (!context_.accepts(datagram)) {
       if (is_server && context_.is_of_this_pool(datagram.envelope)) take_relays(datagram);
@@ -225,9 +227,14 @@ class Endpoint final : public node::Node {
     for (auto& [site, seat] : seats_) {
       if (seat.serving() != nullptr) links_.push_back(seat.serving());
     }
+    if (intake_.tick()) {
+      delivered_.resize(links_.size());
+      std::ranges::transform(links_, delivered_.begin(), &SiteLink::take_delivered);
+      intake_.end_round(context_.steady(context_.now), delivered_);
+    }
     ++first_site_;
     for (std::size_t turn = 0; turn < links_.size(); ++turn)
-      links_[(first_site_ + turn) % links_.size()]->tick(questions_);
+      links_[(first_site_ + turn) % links_.size()]->tick(questions_, intake_.intake());
     context_.counters.set(Counter::sites_held, std::ssize(links_));
     context_.counters.set(Counter::sites_serving, std::ranges::count_if(links_, &SiteLink::is_serving));
     for (auto& [site, seat] : seats_) seat.blanks().tick();
@@ -404,6 +411,8 @@ class Endpoint final : public node::Node {
   ClockCheck clock_;
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};
+  IntakeLimit intake_;
+  std::vector<std::int64_t> delivered_;  ///< for it
   SlotTimer ticks_;
   HeldEdition held_;
   TellProgram tell_;

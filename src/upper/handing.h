@@ -49,6 +49,8 @@ class Handing {
   void follow_syncs(const std::function<void(UserId, Seq)>& on_safe);
   /// Whether a gap has been named, or a block has come late, since the last call.
   bool take_news_of_gaps() { return std::exchange(has_news_of_gaps_, false); }
+  /// The blocks delivered since the last call.
+  std::int64_t take_delivered() { return std::exchange(delivered_, 0); }
 
  private:
   struct Unsynced {
@@ -69,6 +71,7 @@ class Handing {
   /// Bounded by the servers' held memory, which each of these takes a part of.
   std::deque<Unsynced> unsynced_;
   std::size_t waiting_bytes_ = 0;
+  std::int64_t delivered_ = 0;
   bool has_news_of_gaps_ = true;
 };
 

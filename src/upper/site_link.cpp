@@ -336,7 +336,7 @@ void SiteLink::follow_store() {
   alarm_.accept(turn_.tick(alarm_.pages().names()), silence(), run() == 0 || silence() > kSilentSlots);
 }
 
-void SiteLink::tick(std::int64_t& questions) {
+void SiteLink::tick(std::int64_t& questions, std::optional<Intake> intake) {
   watch_removal();
   const Run* present = ledger_.run(ledger_.head().present);
   if (!alarm_.are_earlier_settled() || (present != nullptr && !present->is_settled)) {
@@ -359,6 +359,7 @@ void SiteLink::tick(std::int64_t& questions) {
       (!is_out() || boots_.members().of(outbox_.to()).since > 0))
     greet(false);
   places_.tell_safe(outbox_);
+  if (intake && is_serving()) outbox_.add(*intake);
   // Even with nothing to echo, the site must know that it is heard.
   if (std::exchange(owes_answer_, false) && outbox_.empty()) outbox_.add(Hello{true});
   outbox_.flush();

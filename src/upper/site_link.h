@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/limit_messages.h"
 #include "protocol/write_ration.h"
 #include "upper/alarm.h"
 #include "upper/roll_call.h"
@@ -47,7 +48,8 @@ class SiteLink {
   void follow_syncs() { places_.follow_syncs(); }
   void grow() { ledger_.grow(); }
   void follow_store();
-  void tick(std::int64_t& questions);
+  void tick(std::int64_t& questions, std::optional<protocol::Intake> intake);
+  std::int64_t take_delivered() { return handing_.take_delivered(); }
   void on_stop();
   /// As Places::prefetch.
   void prefetch(UserId user) const { places_.prefetch(user); }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/messages.h"
+#include "protocol/packet_cost.h"
 #include "protocol/port_shares.h"
 
 namespace ranpool::upper {
@@ -25,7 +26,8 @@ class SubmissionLimit {
     grow(settings);
   }
   void grow(const protocol::Settings& settings) {
-    part_ = std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
+    part_ = std::min(protocol::PortShares(settings).submissions,
+                     protocol::bytes_crossing_in(settings.mtu, kTimePerCore) * settings.cores_per_server) *
             settings.servers / (2 * settings.sites);
     sites_dealt_ = (settings.sites + settings.uppers - 1) / settings.uppers;
     servers_.resize(settings.servers);
@@ -70,8 +72,8 @@ class SubmissionLimit {
   }
 
  private:
-  /// Receiving this in a slot takes about a tenth of a core.
-  static constexpr std::int64_t kBytesPerCore = 400'000;
+  /// For receiving a slot's downlink, whose packets cost more than its bytes where the MTU is small.
+  static constexpr Nanos kTimePerCore = kSlotTime / 8;
 
   static constexpr std::int64_t kSlotsRemembered = 64;
 

@@ -33,7 +33,7 @@ HEALTHY: Series = {
 }
 STOPPED: Series = {"acked_total": 0, "delivered_total": 0}
 # These add up all nodes. Other faults are played side by side, which is quicker.
-OF_THE_POOL = {"ServerSick", "MissingDeadlines", "DeliveryStalled", "Refusing"}
+OF_THE_POOL = {"ServerSick", "MissingDeadlines", "PlansUnanswered", "DeliveryStalled", "Refusing"}
 
 # The alerts that each fault raises, and no others.
 FAULTS: list[tuple[str, Series]] = [
@@ -60,6 +60,7 @@ FAULTS: list[tuple[str, Series]] = [
     ("SingleCopy", {"single_copy_blocks": 500}),
     ("MissingDeadlines", {"missed_total": 30}),
     ("SiteUnserved MissingDeadlines", STOPPED | {"failed_total": 0, "refused_total": 0, "missed_total": 500}),
+    ("PlansUnanswered", {"refused_total": 30, "refused_for_no_answer_total": 30}),
     ("SiteUnserved", STOPPED | {"failed_total": 0, "missed_total": 0}),
     ("CellDecodesNothing", STOPPED | {"missed_total": 0, "refused_total": 0}),
     ("CellDecodesNothing", {"failing_carriers": 1}),

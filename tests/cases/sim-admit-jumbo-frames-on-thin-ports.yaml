@@ -1,7 +1,8 @@
 # A lasting overload of ports that need 144 us for one datagram.
-# open bug: T18
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.delivered_mbps >= 100 and stuck_users.count == 0
+# seeds: 1401 to 1408
 seed: 1401
 duration_s: 0.2
 sites: 8

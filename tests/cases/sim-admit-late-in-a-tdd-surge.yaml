@@ -1,5 +1,4 @@
 # FDD and TDD carriers surge both ways on three small servers, whose work is nearly all packets (after search seed 73100374).
-# open bug: T2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 seed: 73100374

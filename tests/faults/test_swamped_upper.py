@@ -1,11 +1,10 @@
 """A surge at one site takes little from the others, also where their upper node is what it overloads."""
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 from harness.system import TIME_SCALE
 
 
 class SwampedUpper(FaultTest):
-    @open_bug("T907")
     def test_uplink_surge_leaves_another_sites_downlink_on_the_air(self) -> None:
         pool = self.serving(Pool(sites=2))
         surging, quiet = pool.sites
@@ -21,3 +20,19 @@ class SwampedUpper(FaultTest):
         pool.upper.turn(work_us=int(250 * TIME_SCALE))
         surging.turn(load=1)
         self.assertGreater(aired_a_second(), 0.8 * before)
+
+    def test_sites_refuse_what_a_slow_application_cannot_take_until_it_can(self) -> None:
+        pool = self.serving(Pool())
+        pool.upper.turn(work_us=int(250 * TIME_SCALE))
+        pool.site.turn(load=1)
+        pool.expect("the site refuses", lambda: pool.site.metric("refused_for_upper_total") > 100)
+        pool.expect_service()
+        pool.upper.turn(work_us=0)
+
+        def refuses_no_more() -> bool:
+            refused = pool.site.metric("refused_for_upper_total")
+            pool.allow(0.1)
+            return pool.site.metric("refused_for_upper_total") == refused
+
+        pool.expect("the refusals end", refuses_no_more)
+        pool.judge()

@@ -1,3 +1,4 @@
+#include "protocol/limit_messages.h"
 #include "protocol/sample_windows.h"
 #include "ru/played_pool.h"
 
@@ -280,9 +281,33 @@ TEST_F(Latch, TheFirstGrantStands) {
 TEST_F(Latch, NothingIsSentWithoutAGrantFromThePairInTime) {
   grant(kSpare);
   stage.run_until(slot_end(kSlot) + 1);
+  EXPECT_EQ(cell.ended.size(), 1);
   grant(kOwner);
-  EXPECT_EQ(only_outcome().end, End::kMissed);
+  const Outcome outcome = only_outcome();
+  EXPECT_EQ(std::tuple(outcome.end, outcome.t, outcome.is_unanswered),
+            std::tuple(End::kRefused, slot_end(kSlot), true));
+  EXPECT_EQ(stage.counter(kSite, node::Counter::refused_for_no_answer), 1);
   EXPECT_TRUE(samples().empty());
+}
+
+TEST_F(Latch, AStandbyWhosePortIsFullTakesBackTheOwnersGrant) {
+  grant();
+  stage.run_until(slot_end(kSlot) - 1);
+  stage.play({kStandby}, kSite,
+             [&](Outbox& out) { out.add_in({kSlot}, protocol::Refusal{protocol::kWholePlan}); });
+  grant();
+  EXPECT_EQ(only_outcome().end, End::kRefused);
+  EXPECT_TRUE(samples().empty());
+}
+
+TEST_F(Latch, NoGrantIsTakenBackByAnotherServerOrAfterItsSlot) {
+  const auto take_back = [&](Outbox& out) { out.add_in({kSlot}, protocol::Refusal{protocol::kWholePlan}); };
+  grant();
+  stage.play({kSpare}, kSite, take_back);
+  stage.run_until(slot_end(kSlot) + 1);
+  stage.play({kStandby}, kSite, take_back);
+  verdict_at(deadline - 1, true);
+  EXPECT_EQ(only_outcome().end, End::kAcked);
 }
 
 TEST_F(Latch, AfterAStallOldSamplesStayAndPlansSkipToThePresent) {

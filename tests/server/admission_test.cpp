@@ -105,6 +105,7 @@ TEST_F(SlowCores, AGrantByTheStandbyStandsThoughItsAnswerToTheOwnerIsLost) {
   int shared = 0;
   for (const auto& [block, outcome] : cell.ended) {
     EXPECT_NE(outcome.end, End::kMissed);
+    EXPECT_FALSE(outcome.is_unanswered);
     shared += outcome.end == End::kAcked && outcome.server == kStandby ? 1 : 0;
   }
   EXPECT_GT(shared, 0);

@@ -57,11 +57,14 @@ std::vector<Event> recorded(const Simulator& simulator) {
   return found;
 }
 
-/// Attempts that ended so, in the slots of this time.
+/// Attempts that ended so, in the slots of this time. One that no server answered counts as missed.
 inline int count_ends(const Simulator& simulator, history::End end, Nanos from, Nanos to) {
   int count = 0;
   for (const auto& attempt : recorded<history::Attempt>(simulator))
-    count += attempt.end == end && slot_start(attempt.slot) >= from && slot_start(attempt.slot) < to ? 1 : 0;
+    count += (attempt.is_unanswered ? history::End::kMissed : attempt.end) == end &&
+                     slot_start(attempt.slot) >= from && slot_start(attempt.slot) < to
+                 ? 1
+                 : 0;
   return count;
 }
 

@@ -39,6 +39,16 @@ TEST_F(Submissions, AFullSiteUsesWhatQuietOnesLeave) {
   for (int slot = 0; slot < 10; ++slot) EXPECT_EQ(play(sites), 4 * (35'000 + 19 * 1000));
 }
 
+TEST(SubmissionsInSmallPackets, AreBoundedByTheirNumber) {
+  protocol::Settings settings{.sites = 1, .servers = 2, .cores_per_server = 1, .phy = {}};
+  settings.mtu = 1500;
+  SubmissionLimit limit(settings);
+  limit.on_site(0, kPair);
+  int packets = 0;
+  while (limit.admits(kPair, settings.mtu)) ++packets;
+  EXPECT_NEAR(packets, 85, 5);
+}
+
 TEST(SubmissionOrder, AQuietSiteThatSurgesGoesBehindABusyOneAtOnce) {
   SubmissionLimit limit({.sites = 2, .servers = 2, .phy = {}});
   for (int slot = 0; slot < 200; ++slot) {

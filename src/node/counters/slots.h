@@ -22,6 +22,8 @@
   X(refused_for_memory, "site: attempts refused for a server's held memory")                        \
   X(refused_for_alone, "site: attempts refused since no second server could hold a copy")           \
   X(refused_for_plan_limit, "site: attempts left out of a plan, since earlier ones were refused")   \
+  X(refused_for_upper, "site: attempts refused since its upper node's thread was full")             \
+  X(refused_for_no_answer, "site: attempts refused since no server had answered by the slot's end") \
   X(refused_for_joining, "site: attempts refused while it waited for its upper node")               \
   X(refused_kept, "site: attempts refused because the kept memory was full")                        \
   X(code_blocks_in_flight, "server: code blocks it admitted, with samples and no result, now")      \

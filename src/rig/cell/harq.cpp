@@ -272,7 +272,8 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
                                  .gives_up = gives_up,
                                  .more_layers = block.more_layers,
                                  .held_back = block.held_back != 0,
-                                 .stretch = outcome.stretch};
+                                 .stretch = outcome.stretch,
+                                 .is_unanswered = outcome.is_unanswered};
   log_.edit(block).stage = outcome.end == End::kAcked || gives_up ? Stage::kFree : Stage::kWaiting;
   if (outcome.end == End::kAcked) {
     Window& window = log_.edit(state_.windows[block.user - first_user_]);

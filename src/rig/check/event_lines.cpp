@@ -48,6 +48,7 @@ void EventLines::add(const history::StoredAttempt& event, bool with_sending) {
                          : "";
   if (with_sending && event.stretch != 0)
     sent += fmt::format(FMT_COMPILE(R"(,"stretch_us":{})"), us(event.stretch));
+  if (event.is_unanswered) sent += R"(,"unanswered":true)";
   line(
       "attempt",
       FMT_COMPILE(R"("carrier":{},"slot":{},"user":{},"seq":{},"digest":"{}","end":"{}","t_us":{},)"

@@ -79,6 +79,7 @@ class Sums {
     kFailed,
     kRefused,
     kMissed,
+    kRefusedForNoAnswer,
     kCodeBlocks,  ///< of admitted attempts
     kPrbs,
     kRefusedPrbs,

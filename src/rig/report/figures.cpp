@@ -50,13 +50,15 @@ Json quantiles(const Histogram& times) {
 }
 
 /// By the sites' own counts, which folders of earlier versions lack, and which a reboot can take.
-Json refusal_figures(const RunFacts& facts, std::uint64_t refused) {
+Json refusal_figures(const RunFacts& facts, const Sums& all) {
   constexpr std::string_view kPrefix = "refused_for_";
   Json causes = {{"kept_memory", facts.counter(node::Counter::refused_kept)}};
   for (const auto& [name, count] : facts.counters) {
     if (name.starts_with(kPrefix)) causes[name.substr(kPrefix.size())] = count;
   }
-  auto unknown = static_cast<std::int64_t>(refused);
+  // The sites' other refusals of this cause count as missed.
+  causes["no_answer"] = all[Sums::kRefusedForNoAnswer];
+  auto unknown = static_cast<std::int64_t>(all[Sums::kRefused]);
   for (const Json& count : causes) unknown -= count.get<std::int64_t>();
   causes["unknown"] = std::max<std::int64_t>(unknown, 0);
   return causes;
@@ -98,7 +100,7 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"acked", all[Sums::kAcked]},
       {"failed", all[Sums::kFailed]},
       {"refused", all[Sums::kRefused]},
-      {"refused_for", refusal_figures(run.facts, all[Sums::kRefused])},
+      {"refused_for", refusal_figures(run.facts, all)},
       {"missed", all[Sums::kMissed]},
       {"code_blocks", all[Sums::kCodeBlocks]},
       {"delivered", findings.blocks_delivered},

@@ -50,6 +50,9 @@ class AdmissionPolicy {
   /// The uplink work that the partner is expected to have granted has changed by `more`, and the part of it
   /// that the partner has yet to answer by `unsure`.
   virtual void expect(const SiteSlot& /*place*/, Work /*more*/, Work /*unsure*/) {}
+  /// Whether the host's port would make the slot late, unless a site is refused these bytes that a partner
+  /// granted.
+  virtual bool overfills_port(Slot /*slot*/, std::int64_t /*bytes*/) { return false; }
   /// Whether this host's own sites have been served.
   virtual bool is_settled(Slot /*slot*/, Nanos /*now*/) const { return true; }
   /// Answers for an offered block, which already has its link bytes. It is granted if it fits.

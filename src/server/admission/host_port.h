@@ -48,6 +48,12 @@ class HostPort {
     const std::int64_t theirs = std::min(std::max(partners(slot), partners(slot - 1)), room_ / 2);
     return (ahead == 0 && request.largest == 0) || ahead + theirs + request.work.bytes <= room_;
   }
+  /// Each owner books only its own port, so several can overfill one standby's. They may have its spare part
+  /// too. With no queue it bears one site's `bytes` whatever their size, as their owner does.
+  bool is_overfull(Slot slot, std::int64_t bytes) {
+    look_at(slot);
+    return (queue_ > 0 || partners(slot) > bytes) && queue_ + own(slot) + partners(slot) > room_ + room_ / 4;
+  }
   void take(const Request& request) {
     pages_[request.place.slot].own.add(request.place.slot, request.work.bytes);
   }

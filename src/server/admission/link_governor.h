@@ -38,7 +38,8 @@ class LinkGovernor {
       is_slow_ &= carried <= kRecovered * carried_when_full_;
       // A lull says nothing of a link that has been found slow.
       if (is_slow_ && !is_short) return false;
-      share_ = std::min(share_ * (1 + kRegain * std::max(++regained_ / kCalmSlots, 1.0)), kLinkUse);
+      const double gain = 1 + kRegain * std::max(++regained_ / kCalmSlots, 1.0);
+      for (double* share : {&share_, &while_slow_}) *share = std::min(*share * gain, kLinkUse);
       return false;
     }
     regained_ = 0;
@@ -47,6 +48,7 @@ class LinkGovernor {
     if (carried == 0) return false;
     if (queue_ > kSlotTime) {
       carried_when_full_ = spell_.most_carried;
+      while_slow_ = std::max(kMostOverdrawn * carried_when_full_, least_share_);
       is_slow_ = true;
     }
     // By steps that grow with the queue, since one on the downlink alone leaves the uplink short of the rate.
@@ -58,7 +60,7 @@ class LinkGovernor {
   /// Whether it wants to know what the link delivers.
   bool is_measuring() const { return calm_ <= kFeedbackSlots || share_ < kLinkUse; }
   /// One slot of the whole link.
-  double bytes_per_slot() const { return share_ * stated_; }
+  double bytes_per_slot() const { return (is_slow_ ? std::min(share_, while_slow_) : share_) * stated_; }
   /// The part of that which may be granted now, given this slot's quickest trip so far. Behind a queue of a
   /// slot, all would be late.
   double open_share(Nanos trip = kNever) const {
@@ -80,6 +82,10 @@ class LinkGovernor {
   static constexpr double kTrust = 6;
   /// A link that delivers this many times what it did behind a queue has recovered.
   static constexpr double kRecovered = 1.15;
+  /// Until then it is granted at most this many times that, since a queue can drain before the steps have
+  /// found the rate. It is enough to show a recovery, and queues about a slot before its own queue is heard
+  /// of.
+  static constexpr double kMostOverdrawn = 4.0 / 3;
   /// A rate that has risen and met no queue for this long was learnt from a link that has since recovered.
   static constexpr double kCalmSlots = 16;
   static constexpr auto kCreep = static_cast<Nanos>(kShortQueue / kMachineSlots);
@@ -122,6 +128,7 @@ class LinkGovernor {
   bool is_slow_ = false;  ///< it has not delivered much more than that since
   double regained_ = 0;   ///< slots in which the rate rose, since there was last a queue
   double share_ = kLinkUse;
+  double while_slow_ = kLinkUse;
 };
 
 }  // namespace ranpool::server

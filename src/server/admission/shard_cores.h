@@ -20,6 +20,7 @@ class ShardCores {
   void on_queued(int lane, Slot slot, Nanos work) { cores_.on_queued(lane, slot, work); }
   void on_handed_in(Slot slot, std::int64_t bytes);
   void expect(const SiteSlot& place, Work more, Work unsure);
+  bool overfills_port(Slot slot, std::int64_t bytes) { return port_.is_overfull(slot, bytes); }
 
   /// The uplink slot that the next three calls are about.
   void look_at(Slot slot);

@@ -31,6 +31,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   void on_takeover(NodeId partner, bool is_lost) override { cores_.on_takeover(partner, is_lost); }
   void on_partners_plan(Slot slot) override;
   void expect(const SiteSlot& place, Work more, Work unsure) override { cores_.expect(place, more, unsure); }
+  bool overfills_port(Slot slot, std::int64_t bytes) override { return cores_.overfills_port(slot, bytes); }
   bool is_settled(Slot slot, Nanos now) const override;
   void take_offer(Request& request) override;
   void on_offer_failed(const Request& request) override { stretcher_.on_offer_failed(request); }

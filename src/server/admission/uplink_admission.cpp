@@ -2,8 +2,10 @@
 
 #include <cmath>
 
+#include "base/random.h"
 #include "phy/decode_cost.h"
 #include "protocol/block_limit.h"
+#include "protocol/limit_messages.h"
 #include "protocol/recovery_messages.h"
 #include "protocol/refusal_counters.h"
 
@@ -58,6 +60,7 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
       refusals_(last_refusal(parts.context), 2) {
   requests_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   offers_.reserve(kMaxOffers);
+  borne_.reserve(parts.context.settings.sites);
 }
 
 fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Attempt& attempt) const {
@@ -291,7 +294,9 @@ void UplinkAdmission::on_load(NodeId partner, const protocol::SlotLoad& load) {
   const Nanos packets = std::max<Nanos>(load.packets, told.packets);
   const double share =
       std::min(static_cast<double>(packets + 1) / static_cast<double>(asked.packets + 1), 1.0);
-  expect(*slot, {std::max<Nanos>(load.jobs, told.jobs), packets, (asked * share).bytes}, true);
+  expect(*slot,
+         {std::max<Nanos>(load.jobs, told.jobs), packets, admission.is_barred ? 0 : (asked * share).bytes},
+         true);
   admission.in_hand |= !slot->is_owner;
 }
 
@@ -312,12 +317,37 @@ void UplinkAdmission::cover(UplinkSlot& slot) {
   }
 }
 
+void UplinkAdmission::guard_port(Slot number) {
+  if (!policy_.overfills_port(number, 0)) return;
+  borne_.clear();
+  slots_.for_each_in(number, [&](UplinkSlot& slot) {
+    if (!slot.is_owner && slot.admission.partners.bytes > 0) borne_.push_back(&slot);
+  });
+  // The sites that have waited longest are the last to be refused.
+  std::ranges::sort(borne_, {}, [&](const UplinkSlot* slot) {
+    std::uint8_t waited = 0;
+    for (const Attempt& attempt : slot->attempts) waited = std::max(waited, attempt.entry.waited);
+    return std::pair(waited, mix(number, slot->site->index));
+  });
+  for (UplinkSlot* slot : borne_) {
+    if (!policy_.overfills_port(number, slot->admission.partners.bytes)) return;
+    // The cores keep their time, in case the site does not hear this.
+    expect(*slot, {slot->admission.partners.jobs, slot->admission.partners.packets, 0}, slot->admission.told);
+    slot->admission.in_hand = slot->admission.is_barred = true;
+    parts_.context.count(Counter::refused_port, std::ssize(slot->attempts));
+    parts_.sites.to(*slot->site).add_in({number}, protocol::Refusal{protocol::kWholePlan, Cause::kPort});
+  }
+}
+
 Nanos UplinkAdmission::on_time() {
   const Nanos now = parts_.context.now;
   const auto each_slot = [&](SlotTimer& timer, const auto& visit) {
     return timer.advance(now, [&](Slot number) { slots_.for_each_in(number, visit); });
   };
-  Nanos wake = each_slot(cover_, [&](UplinkSlot& slot) { cover(slot); });
+  Nanos wake = cover_.advance(now, [&](Slot number) {
+    guard_port(number);
+    slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot); });
+  });
   wake = std::min(wake, parts_.admission.collect(Direction::kUplink, [&](std::span<const Request> answers) {
     for (const Request& request : answers) on_answer(request);
   }));

@@ -66,14 +66,15 @@ class Alone final : public node::Host {
 
 constexpr const char* kNetwork = "{sites: 4, duration_s: 0.02, pool: {servers: 3, uppers: 2}}";
 
-TEST(Assembly, ASiteWithNoPoolMissesEveryAttemptAndKeepsItsBlocksAcrossLives) {
+TEST(Assembly, ASiteWithNoPoolRefusesEveryAttemptAndKeepsItsBlocksAcrossLives) {
   const Scenario scenario = parse_scenario(kNetwork);
   Alone site(scenario, NodeId::site(3));
   site.live_until(millis(10));
   site.live_until(millis(40));
   std::uint64_t blocks = 0;
   for (const history::Attempt& attempt : site.recorded.attempts) {
-    ASSERT_EQ(attempt.end, history::End::kMissed);
+    ASSERT_EQ(attempt.end, history::End::kRefused);
+    ASSERT_TRUE(attempt.is_unanswered);
     ASSERT_EQ(scenario.settings.site_of_user(attempt.user), 3);
     blocks += attempt.first_offer ? 1 : 0;
   }

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "protocol/messages.h"
+
+/// How nodes that grant nothing, but bear what is granted, bound it at the site.
+namespace ranpool::protocol {
+
+/// A Refusal's index, from the standby: its port has no room for the slot's samples, whoever granted them.
+inline constexpr std::uint16_t kWholePlan = UINT16_MAX;
+
+/// Upper node, while its thread cannot take all that its sites would send: this site's part.
+struct Intake {
+  static constexpr std::uint8_t kType = 180;
+  std::uint32_t blocks = 0;  ///< in `kSlots`
+  constexpr auto fields() { return std::tie(blocks); }
+
+  static constexpr int kSlots = 16;
+  /// It holds this long unless it is said again, so a site whose upper node has died is served as ever.
+  static constexpr Slot kLasts = slot_at(millis(20));
+};
+
+}  // namespace ranpool::protocol
