@@ -38,16 +38,32 @@ servers=$(ranpool history "$pool" --user 0 | grep -oP '"server":"\Kserver-[0-9]'
 [[ $servers == server-0\ server-[12]* ]] || fail "the sender did not fail over from server-0: $servers"
 expect 2 'the run is over' $receive "$pool" received
 
-# The same crashes at true time, where every thread can have a core. A busy host may break only promise 5.
+# The same crashes at true time, where every thread can have a core. A busy host may break only promise 5. It also
+# makes the file take any time, so these nodes are started by hand, and run until it has come.
 if (($(nproc) >= 12)); then
-  ranpool run outside --out true-time --outside upper-0 --set traffic.file=sent --set duration_s=3 --set time_scale=1 \
-    --set 'events.1={at_s: 0.06, do: kill, node: site-0, for_s: 0.02}' >summary &
-  run=$!
+  ranpool configure outside --out true-time --set 'events=[]' --set traffic.file=sent --set duration_s=3600 \
+    --set time_scale=1 --no-switch --first-port 23120 --start-in 1
+  declare -A pid
+  start() { ranpool "${1%-*}" true-time "${1#*-}" 2>>true-time.log & pid[$1]=$!; }
+  # stop SIGNAL NODE...
+  stop() {
+    for node in "${@:2}"; do kill "-$1" "${pid[$node]}"; done
+    for node in "${@:2}"; do wait "${pid[$node]}" || true; done
+  }
+  for node in server-{0,1,2} site-{0,1,2}; do start "$node"; done
   expect 137 'starting at byte 0' $receive true-time quickly 20000
-  $receive true-time quickly 2>log || fail "$(cat log)"
-  wait $run || (($? == 1)) || fail "$(cat summary)"
+  $receive true-time quickly 2>log &
+  receiver=$!
+  for crashed in server-0 site-0; do stop KILL $crashed && start $crashed; done
+  until cmp -s sent quickly; do kill -0 $receiver && sleep 0.05; done
+  ranpool pool drain true-time site-{0,1,2} --wait 200
+  stop TERM site-{0,1,2}
+  kill $receiver
+  wait $receiver || (($? == 143)) || fail "$(cat log)"
+  stop TERM server-{0,1,2}
+  ranpool gather true-time --out gathered
+  ranpool check gathered >summary || (($? == 1)) || fail "$(cat summary)"
   (($(grep -cE '^[1-4] \w+ +kept' summary) == 4)) || fail "$(cat summary)"
-  cmp sent quickly
 fi
 
 # State from another run is refused, and a program ends with its run even if that is killed.
