@@ -54,7 +54,7 @@ void require_network_to_follow(const Shape& last, const Shape& next, const confi
 void deal_past_removed_uppers(const Shape& last, Shape& next, const membership::PoolMap& nodes) {
   std::vector<int> uppers;
   for (int upper = 0; upper < next.uppers; ++upper) {
-    if (nodes.state(NodeId::upper(upper)) != membership::State::kOut) uppers.push_back(upper);
+    if (nodes.state(NodeId::upper(upper)) == membership::State::kIn) uppers.push_back(upper);
   }
   for (std::size_t site = last.sites.size(); site < next.sites.size(); ++site) {
     if (!uppers.empty() && std::ranges::count(uppers, next.sites[site].upper) == 0)
@@ -225,6 +225,11 @@ class Change {
       last.carriers_per_site = present.carriers_per_site;
       for (Shape::Site& site : last.sites)
         site.cells.resize(std::min<std::size_t>(site.cells.size(), last.carriers_per_site));
+      // 0.7.0 numbered the cells by the rows of the file that never ran.
+      const Shape as_run = shape_of(founding_);
+      for (std::size_t site = 0;
+           newest.applied_ns == 0 && site < std::min(last.sites.size(), as_run.sites.size()); ++site)
+        last.sites[site].cells = as_run.sites[site].cells;
     } else if (const int users = wanted_.settings.users_per_carrier; users != before.users_per_carrier) {
       throw InputError(fmt::format(
           "carrier.users cannot change from {} to {}, since every ledger and stored block goes by the users' "

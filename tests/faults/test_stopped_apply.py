@@ -106,6 +106,21 @@ class StoppedApply(FaultTest):
         pool.start()
         pool.judge(may_alarm=True)
 
+    def test_renumber_takes_the_order_of_cells_from_the_file(self) -> None:
+        Path("first.csv").write_text("site,cell,prbs\nroof,north,\nroof,south,\n")
+        pool = self.serving(Pool(one_host=True, settings={"cells": "first.csv", "carriers_per_site": 2}))
+        stored, saved = pool.folder / "pool-config.json", pool.folder / "applied.json"
+        pool.until("the store has its configuration", stored.exists)
+        stop_all(pool)
+        # As 0.7.0 left it after a file with another order.
+        document = json.loads(stored.read_text())
+        document["sites"][0]["cells"].reverse()
+        for file in stored, saved:
+            file.write_text(json.dumps(document))
+        pool.command("apply", pool.folder / "pool.yaml", "--stopped", "--renumber")
+        cells = json.loads(stored.read_text())["sites"][0]["cells"]
+        self.assertEqual([cell[-1] for cell in cells], ["north", "south"])
+
     def test_stopped_apply_adds_a_server_as_its_first_change(self) -> None:
         pool = self.serving(Pool(servers=2, etcd=True))
         stop_all(pool)
