@@ -53,7 +53,9 @@ class GatheredVerdicts(FaultTest):
             self.assertIn("switch", str(refusal).partition("exit 2")[2])
             return
         pool.pause(*pool.servers)
-        pool.until("100 attempts are missed", lambda: pool.site.metric("missed_total") > 100)
+        pool.until(
+            "100 attempts get no answer", lambda: pool.site.metric("refused_for_no_answer_total") > 100
+        )
         pool.resume(*pool.servers)
         serve(pool)
         status, report = verdict(pool)
@@ -72,8 +74,10 @@ class GatheredVerdicts(FaultTest):
         times = [air_time(pool)]
         hand_out(pool, *pool.servers, pool.upper)
         times.append(air_time(pool))
-        missed = pool.site.metric("missed_total")
-        pool.until("20 attempts are missed", lambda: pool.site.metric("missed_total") > missed + 20)
+        missed = pool.site.metric("refused_for_no_answer_total")
+        pool.until(
+            "20 attempts get no answer", lambda: pool.site.metric("refused_for_no_answer_total") > missed + 20
+        )
         times.append(air_time(pool))
         hand_out(pool, *pool.nodes)
         times.append(air_time(pool))

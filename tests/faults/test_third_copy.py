@@ -102,8 +102,10 @@ class ThirdCopy(FaultTest):
         pool.start()
         pool.until("blocks come", lambda: pool.upper.metric("delivered_total") > 20)
         pool.stop(*pool.servers)
-        missed = pool.site.metric("missed_total")
-        pool.until("blocks are left open", lambda: pool.site.metric("missed_total") > missed + 100)
+        missed = pool.site.metric("refused_for_no_answer_total")
+        pool.until(
+            "blocks are left open", lambda: pool.site.metric("refused_for_no_answer_total") > missed + 100
+        )
         pool.stop(*pool.running())
         narrow_carriers(pool)
         pool.start()
