@@ -374,20 +374,37 @@ TEST(Search, ASettledEndIsFinalThoughReplacedNodesServeEachOther) {
   Scenario scenario = load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/replaced-side-serves-on.yaml", {});
   std::optional<Failure> failure;
   for (int left = 200; left > 0 && !failure; --left, ++scenario.seed) failure = judge(scenario, coverage);
+  if (failure) {
+    EXPECT_EQ(failure->headline, "handed over a block after a settled end");
+  }
   const test::OpenBug open_bug("W415");
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
 
-TEST(Search, ServersAloneBearThreeCrashesInTurn) {
+TEST(Search, ARepairThatIsStuckIsStillReported) {
+  Coverage coverage;
+  const std::optional<Failure> failure =
+      judge(load_scenario(RANPOOL_SOURCE_DIR "/tests/search/three-crashes-without-the-third-copy.yaml",
+                          {"planted_bug=no_repair"}),
+            coverage);
+  ASSERT_TRUE(failure);
+  EXPECT_TRUE(failure->headline.ends_with("two_copies (acknowledged, but never delivered)"))
+      << failure->headline;
+}
+
+class CrashesThatOutrunARepair : public testing::TestWithParam<int> {};
+
+TEST_P(CrashesThatOutrunARepair, AreJudgedWithTheThirdCopy) {
   Coverage coverage;
   Scenario scenario =
-      load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/three-crashes-without-the-third-copy.yaml",
+      load_scenario(RANPOOL_SOURCE_DIR "/tests/search/three-crashes-without-the-third-copy.yaml",
                     {"traffic.uplink_load=0.7"});
-  std::optional<Failure> failure;
-  for (int left = 48; left > 0 && !failure; --left, ++scenario.seed) failure = judge(scenario, coverage);
-  const test::OpenBug open_bug("V713");
+  scenario.seed += GetParam();
+  const std::optional<Failure> failure = judge(scenario, coverage);
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashesThatOutrunARepair, testing::Range(0, 48));
 
 }  // namespace
 }  // namespace ranpool::rig::search

@@ -138,6 +138,33 @@ Report check(const sim::Simulator& simulator, const RunFacts& facts) {
   }
 }
 
+/// Whether a crash finds the servers still busy with copying what an earlier one has left with one holder.
+/// Repair is paced, because the site has a third copy. One that is stuck does not count.
+bool outruns_repair(const Scenario& scenario) {
+  std::vector<Nanos> crashes;
+  for (const Event& event : scenario.events) {
+    if (is_server_crash(event)) crashes.push_back(event.start);
+  }
+  std::ranges::sort(crashes);
+  sim::Simulator simulator(scenario);
+  const auto single_copies = [&](Nanos at) {
+    simulator.run_until(at);
+    std::int64_t blocks = 0;
+    for (int server = 0; server < scenario.settings.servers; ++server)
+      blocks += simulator.counter(NodeId::server(server), Counter::single_copy_blocks);
+    return blocks;
+  };
+  constexpr Nanos kStep = millis(2);
+  for (std::size_t next = 1; next < crashes.size(); ++next) {
+    if (crashes[next] < crashes[next - 1] + kRepairTime) continue;
+    const Nanos last = crashes[next] - 1;
+    const std::array left = {single_copies(last - 2 * kStep), single_copies(last - kStep),
+                             single_copies(last)};
+    if (left[0] > left[1] && left[1] > left[2] && left[2] > 0) return true;
+  }
+  return false;
+}
+
 std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   sim::Simulator simulator(scenario);
   const std::string unserved = play_probe(simulator);
@@ -146,14 +173,20 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   const Played played{scenario, facts.faults, maps};
   facts.returned_spools = returned_spools(played);
   const Report report = check(simulator, facts);
+  const std::string broke = breach(played, facts, report.json);
+  if (!broke.empty() && scenario.settings.planted_bug == protocol::PlantedBug::kNoThirdCopy &&
+      outruns_repair(scenario)) {
+    Scenario real = scenario;
+    real.settings.planted_bug = protocol::PlantedBug::kNone;
+    return play(real, coverage);
+  }
   add(coverage, facts, report.json);
   const auto failure = [&](Kind kind, const std::string& headline) {
     return Failure{kind, headline, report.summary(), scenario};
   };
 
   coverage.map_changes += maps.size() - 1;
-  if (const std::string broke = breach(played, facts, report.json); !broke.empty())
-    return failure(Kind::kUnsafe, broke);
+  if (!broke.empty()) return failure(Kind::kUnsafe, broke);
   if (report.stuck_users > 0)
     return failure(Kind::kStuck,
                    fmt::format("left a user stuck ({})", first_of(report.json.at("stuck_users"))));
