@@ -34,7 +34,10 @@ Follower::Follower(const protocol::Settings& settings, Stores stores, Process pr
       process_(std::move(process)),
       followed_(followed_by(settings, process_.nodes)) {
   set_gauge(node::Counter::map_unreachable, 1);
-  if (has_server()) process_.known_map->learn_warrants(std::nullopt);
+  if (has_server()) {
+    process_.known_map->learn_warrants(std::nullopt);
+    process_.known_map->date_warrants(kLongAgo);
+  }
   if (!process_.nodes.empty()) heard_ = process_.nodes.front().counters->get(node::Counter::fresh_datagrams);
 }
 
@@ -72,13 +75,16 @@ bool Follower::has_server() const {
   return !process_.nodes.empty() && process_.nodes.front().id.kind() == NodeKind::kServer;
 }
 
-// The upper nodes tell it of each change. This is for what it missed while it was down or out of service.
+// The upper nodes tell it of each change. This is for what it missed while it was down, out of service or cut
+// off from them.
 void Follower::read_warrants(const std::stop_token& stop) {
-  if (!has_server() || has_read_warrants_) return;
+  const Nanos asked = process_.known_map->warrants_asked();
+  if (!has_server() || (has_read_warrants_ && asked == process_.known_map->warrants_date())) return;
   node::KnownMap::Warrants warrants;
   const TurnBook book = turn_book_of(*turn_store_, turn_store_->read(stop), *settings_);
   for (const auto& [site, turn] : book.turns) warrants[site] = turn.warrant;
   process_.known_map->learn_warrants(std::move(warrants));
+  process_.known_map->date_warrants(asked);
   has_read_warrants_ = true;
 }
 

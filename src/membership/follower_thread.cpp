@@ -19,9 +19,11 @@ FollowerThread::FollowerThread(const protocol::Settings& settings, Stores stores
                                Millis first_wait, std::vector<int> cpus)
     : stores_(std::move(stores)),
       turns_(process.turns),
+      known_map_(*process.known_map),
       follower_(settings, stores_, std::move(process)),
       cpus_(std::move(cpus)) {
   if (turns_ != nullptr) turns_->on_wish([this] { wake(); });
+  known_map_.on_question([this] { wake(); });
   std::promise<void> looked;
   const std::future<void> first = looked.get_future();
   thread_ = std::jthread(
@@ -31,6 +33,7 @@ FollowerThread::FollowerThread(const protocol::Settings& settings, Stores stores
 
 FollowerThread::~FollowerThread() {
   if (turns_ != nullptr) turns_->on_wish([] {});
+  known_map_.on_question([] {});
 }
 
 std::stop_source FollowerThread::begin_round() {

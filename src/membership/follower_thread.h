@@ -36,6 +36,7 @@ class FollowerThread {
 
   Stores stores_;
   node::Turns* turns_;
+  node::KnownMap& known_map_;
   Follower follower_;
   std::vector<int> cpus_;
   std::mutex lock_;

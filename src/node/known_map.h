@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "node/turns.h"
 
 namespace ranpool::protocol {
@@ -97,6 +99,22 @@ class KnownMap {
     return warrants_;
   }
 
+  /// A server has the follower read them again. Times are on the server's steady clock.
+  void ask_for_warrants(Nanos now) {
+    const std::scoped_lock lock(lock_);
+    warrants_asked_ = now;
+    wake_();
+  }
+  Nanos warrants_asked() const { return warrants_asked_; }
+  /// With what `warrants_asked` was before the read.
+  void date_warrants(Nanos asked) { warrants_date_ = asked; }
+  Nanos warrants_date() const { return warrants_date_; }
+  /// `wake` must not block or call these.
+  void on_question(std::function<void()> wake) {
+    const std::scoped_lock lock(lock_);
+    wake_ = std::move(wake);
+  }
+
   /// Moves with `members` and `warrants`, and takes no lock.
   std::uint64_t changes() const { return changes_; }
   MapVersion version() const { return version_; }
@@ -113,6 +131,9 @@ class KnownMap {
   Members members_;
   std::map<NodeId, std::vector<FolderId>> retired_;
   std::optional<Warrants> warrants_ = Warrants{};
+  std::function<void()> wake_ = [] {};
+  std::atomic<Nanos> warrants_asked_ = kLongAgo;
+  std::atomic<Nanos> warrants_date_ = kNever;  ///< a pool with no store can give nothing up
   std::atomic<MapVersion> version_ = 0;
   std::atomic<const protocol::Edition*> edition_ = nullptr;
   std::atomic<std::uint64_t> changes_ = 0;

@@ -16,6 +16,9 @@ namespace ranpool::protocol {
 struct Warrant {
   static constexpr std::uint8_t kType = 145;
   using Number = std::uint32_t;
+  /// A server's *lease*: it serves a site for only this long after it has last heard that site's upper node
+  /// or read the store. So a withdrawal takes hold even beyond a cut, and sooner than a doubt pages.
+  static constexpr Nanos kLease = millis(900);
   static constexpr bool is_held(Number number) { return number % 2 == 0; }
   std::uint16_t site = 0;
   Number number = 0;

@@ -5,10 +5,16 @@ namespace ranpool::server {
 void Warrants::grow() {
   sites_.resize(context_.settings.sites);
   map_changes_ = UINT64_MAX;
-  follow_map();
+  read_map();
 }
 
 void Warrants::follow_map() {
+  // First, so that it rests on no later read than the one below.
+  lease_.tick();
+  read_map();
+}
+
+void Warrants::read_map() {
   const node::KnownMap& known = context_.host.known_map();
   if (const std::uint64_t changes = known.changes(); std::exchange(map_changes_, changes) == changes) return;
   const node::Members members = known.members();

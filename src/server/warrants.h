@@ -4,6 +4,7 @@
 
 #include "protocol/context.h"
 #include "protocol/warrant_messages.h"
+#include "server/lease.h"
 
 namespace ranpool::server {
 
@@ -12,7 +13,9 @@ class Warrants {
  public:
   using Number = protocol::Warrant::Number;
 
-  explicit Warrants(protocol::Context& context) : context_(context) { grow(); }
+  Warrants(protocol::Context& context, Relayer& relayer) : context_(context), lease_(context, relayer) {
+    grow();
+  }
   void grow();
   /// Once a slot.
   void follow_map();
@@ -26,8 +29,9 @@ class Warrants {
     sites_[site].shown = warrant;
   }
 
-  /// Whether the store or the upper node has told this life. An earlier one may have promised to refuse it.
-  bool knows(int site) const { return has_read_store_ || sites_[site].is_told; }
+  /// Whether the store or the upper node has told this life, and either is still in touch. An earlier one may
+  /// have promised to refuse it.
+  bool knows(int site) const { return (has_read_store_ || sites_[site].is_told) && lease_.covers(site); }
   /// What the run needs. None has the highest number.
   Number least(int site, RunId run) const {
     const OfSite& its = sites_[site];
@@ -51,11 +55,13 @@ class Warrants {
     bool is_told = false;
   };
 
+  void read_map();
   protocol::Warrant shown(int site, RunId run) const {
     return sites_[site].run == run ? sites_[site].shown : protocol::Warrant{};
   }
 
   protocol::Context& context_;
+  Lease lease_;
   std::vector<OfSite> sites_;
   std::uint64_t map_changes_ = 0;
   bool has_read_store_ = false;

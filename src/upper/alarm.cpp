@@ -52,7 +52,7 @@ std::string_view doubt_of_own_link(const Boots& boots) {
 }  // namespace
 
 Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
-             Census& census, const Warrantor& warrantor)
+             Census& census, Warrantor& warrantor)
     : context_(context),
       ledger_(ledger),
       handing_(handing),
@@ -128,10 +128,26 @@ std::uint64_t Alarm::name_of_doubt(Slot silence) const {
   return (name & ~kChangeBits) | (changes_ & kChangeBits);
 }
 
-void Alarm::accept_doubt(std::uint64_t name, Slot silence) {
+bool Alarm::may_serve_unheard(const Witnesses& witnesses) const {
+  if (warrantor_.have_leases_ended()) return false;
+  protocol::Spread unheard(context_.settings);
+  for (const NodeId server : witnesses.silent) unheard.add(server);
+  for (const NodeId server : witnesses.restarted) {
+    if (!context_.host.known_map().retired_of(server).empty()) unheard.add(server);
+  }
+  return unheard.has_two_domains();
+}
+
+void Alarm::accept_doubt(Slot silence) {
+  const std::uint64_t name = std::exchange(accepted_, 0);
   // A life that has seen no change has the very doubt that the last one had.
   const std::uint64_t ignored = changes_ == 1 ? kChangeBits : 0;
   if ((name | ignored) != (name_of_doubt(silence) | ignored)) return;
+  if (has_gone_silent(silence)) warrantor_.withdraw();
+  if (may_serve_unheard(witnesses())) {
+    accepted_ = name;
+    return;
+  }
   if (has_gone_silent(silence)) {
     Run present = *ledger_.run(ledger_.head().present);
     present.is_settled = true;
@@ -158,7 +174,8 @@ void Alarm::accept_behind(bool is_away) {
 }
 
 void Alarm::accept(const node::PageNames& accepted, Slot silence, bool is_away) {
-  if (accepted[node::kInDoubtPage] != 0) accept_doubt(accepted[node::kInDoubtPage], silence);
+  if (accepted[node::kInDoubtPage] != 0) accepted_ = accepted[node::kInDoubtPage];
+  if (accepted_ != 0) accept_doubt(silence);
   if (accepted[node::kBehindPage] != 0) accept_behind(is_away);
   if (accepted[node::kMissingPage] == 0 || accepted[node::kMissingPage] != name_of_missing(ledger_)) return;
   for (const auto& [gap, blocks] : ledger_.missing()) ledger_.end_missing(gap);
@@ -207,7 +224,8 @@ bool Alarm::judge(const Census::Answers& answers) {
   }
   if (pages_.count(node::kMissingPage) > 0) judge_missing(answers);
   const bool has_moved =
-      places_.judge(answers, !is_behind() && (are_earlier_settled_ || witnesses.are_enough()));
+      places_.judge(answers, !is_behind() && (are_earlier_settled_ || witnesses.are_enough()),
+                    are_earlier_settled_ || !may_serve_unheard(witnesses));
   // One copy is enough to keep its user waiting.
   if (!are_earlier_settled_ && answers.asked >= replaced_ && !no_witnesses.has_two_domains() &&
       !places_.has_orphans())

@@ -14,7 +14,7 @@ class Alarm {
  public:
   /// The arguments outlive it.
   Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
-        Census& census, const Warrantor& warrantor);
+        Census& census, Warrantor& warrantor);
 
   /// All but the present one.
   bool are_earlier_settled() const { return are_earlier_settled_; }
@@ -49,7 +49,9 @@ class Alarm {
   /// The same, for however long.
   bool has_silent_run(Slot silence) const;
   std::uint64_t name_of_doubt(Slot silence) const;
-  void accept_doubt(std::uint64_t name, Slot silence);
+  void accept_doubt(Slot silence);
+  /// Whether hosts of two domains that were given up may still acknowledge blocks, unheard.
+  bool may_serve_unheard(const Witnesses& witnesses) const;
   void accept_behind(bool is_away);
   bool judge(const Census::Answers& answers);
   void judge_freed(const protocol::CopyId& copy);
@@ -67,7 +69,7 @@ class Alarm {
   Places& places_;
   const Boots& boots_;
   Census& census_;
-  const Warrantor& warrantor_;
+  Warrantor& warrantor_;
   bool are_earlier_settled_ = true;
   Slot replaced_ = 0;  ///< as Boots::now: when the last attempts of the latest earlier run had ended
   /// By the steady clock, since a loaded node skips ticks. These go on from what the last life has saved.
@@ -83,6 +85,7 @@ class Alarm {
   Slot users_named_ = 0;
   std::uint64_t changes_ = 0;   ///< of the runs in this life, and 1 at first
   std::uint64_t silences_ = 0;  ///< that have ended
+  std::uint64_t accepted_ = 0;  ///< the name of a doubt whose page stands until the leases have ended
   Slot last_silence_ = 0;
   Pages pages_{context_.counters};
 };

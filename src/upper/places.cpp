@@ -330,7 +330,7 @@ void Places::on_freed(const protocol::CopyId& copy) {
   orphan(name);
 }
 
-bool Places::judge(const Census::Answers& answers, bool is_settled) {
+bool Places::judge(const Census::Answers& answers, bool is_settled, bool may_end) {
   bool has_moved = false;
   for (auto next = doubts_.begin(); next != doubts_.end();) {
     const auto [name, doubt] = *next++;
@@ -338,6 +338,7 @@ bool Places::judge(const Census::Answers& answers, bool is_settled) {
     has_moved |= doubt.since > answers.asked;
     if (doubt.since > answers.asked) continue;
     Stream& stream = *find(name);
+    if (stream.is_orphan() && !may_end) continue;
     const auto held = answers.lowest.find(name);
     has_moved |= held != answers.lowest.end();
     stream.skip(held == answers.lowest.end() ? std::nullopt : std::optional(held->second), answers.has_all,

@@ -66,8 +66,8 @@ class Places {
   void on_held(UserId user, Generation generation) { open({user, generation}); }
   /// A server has freed a copy that the ledger lacks.
   void on_freed(const protocol::CopyId& copy);
-  /// Moves those streams on. Returns whether any did.
-  bool judge(const Census::Answers& answers, bool is_settled);
+  /// Moves those streams on. Returns whether any did. Orphans wait unless they `may_end`.
+  bool judge(const Census::Answers& answers, bool is_settled, bool may_end);
   /// The same with no answers, for the users of runs that are all settled.
   void end_settled();
   /// The operator's word settles runs, but proves nothing of the users that wait now.

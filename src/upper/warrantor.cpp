@@ -5,6 +5,8 @@ namespace {
 
 constexpr Slot kRepeatSlots = 16;
 constexpr Slot kSilentServer = slot_at(millis(100));
+// With time for the last attempts, and for clocks that differ in rate.
+constexpr Slot kLeaseSlots = slot_at(protocol::Warrant::kLease + millis(50));
 
 }  // namespace
 
@@ -24,6 +26,7 @@ void Warrantor::on_answer(const node::Envelope& server, Number known) {
 }
 
 void Warrantor::tick() {
+  if (!is_stored_) leases_end_ = boots_.now() + kLeaseSlots;
   is_stored_ |= !turn_.is_taking();
   if (std::exchange(changes_, boots_.changes()) == boots_.changes() && news_.first == number() &&
       boots_.now() < due_)

@@ -21,6 +21,8 @@ class Warrantor {
   /// By the present run.
   bool is_held() const { return protocol::Warrant::is_held(number()); }
   bool is_stored() const { return is_stored_; }
+  /// Whether no server, even beyond a cut, still serves one that this life has withdrawn.
+  bool have_leases_ended() const { return is_stored_ && boots_.now() >= leases_end_; }
   void withdraw() { set(number() | 1); }
   void issue() { set((number() | 1) + 1); }
 
@@ -39,6 +41,7 @@ class Warrantor {
   std::vector<BootTag> told_;                 ///< by server: the boot that knows that
   std::uint64_t changes_ = 0;
   Slot due_ = 0;
+  Slot leases_end_ = 0;
   bool is_stored_ = true;
 };
 

@@ -36,6 +36,8 @@ class Relayer {
   /// Tells an upper node who has the site.
   void correct(NodeId upper, int site) { uppers_[upper.index()].outbox.add(tenures_.of(site)); }
 
+  /// It moves with each datagram from that upper node.
+  Nanos heard(int upper) const { return uppers_[upper].heard; }
   bool hears_upper_of(UserId user) const;
   /// The site may come to need this server, so an upper node that is silent, or has not heard it, is asked to
   /// speak.

@@ -1,0 +1,74 @@
+// Servers that can learn of no withdrawal stop serving.
+#include "custody/whole_pool.h"
+
+namespace ranpool::custody {
+namespace {
+
+class Leases : public WholePool {
+ protected:
+  Leases() {
+    stage.logging = false;
+    for (const NodeId server : servers) stage.host(server).known_map().date_warrants(kLongAgo);
+    send(1);
+  }
+
+  bool gets_an_ack() {
+    const Seq mark = cell.mark(kUser);
+    cell.add(slot_at(stage.now()) + 4, kUser, mark);
+    stage.run_for(millis(10));
+    return cell.mark(kUser) > mark;
+  }
+  bool always_gets_acks(bool has_store) {
+    for (const Nanos end = stage.now() + 3 * protocol::Warrant::kLease; stage.now() < end;) {
+      if (!gets_an_ack()) return false;
+      for (const NodeId server : servers) {
+        node::KnownMap& known = stage.host(server).known_map();
+        if (has_store) known.date_warrants(known.warrants_asked());
+      }
+    }
+    return true;
+  }
+
+  const std::array<NodeId, 3> servers = {NodeId::server(0), NodeId::server(1), NodeId::server(2)};
+};
+
+TEST_F(Leases, AreRenewedByAnUpperNodeThatHasNothingToSend) {
+  stage.run_for(2 * protocol::Warrant::kLease);
+  for (const NodeId server : servers) EXPECT_EQ(stage.host(server).known_map().warrants_asked(), kLongAgo);
+  EXPECT_TRUE(always_gets_acks(false));
+}
+
+TEST_F(Leases, AreRenewedByTheStoreAlone) {
+  stage.kill(kUpper);
+  EXPECT_TRUE(always_gets_acks(true));
+}
+
+TEST_F(Leases, EndWithoutBothAndBeginAgainWithEither) {
+  stage.kill(kUpper);
+  stage.run_for(protocol::Warrant::kLease);
+  EXPECT_FALSE(gets_an_ack());
+  for (const NodeId server : servers) stage.host(server).known_map().date_warrants(stage.now());
+  stage.run_for(millis(50));
+  EXPECT_TRUE(gets_an_ack());
+  stage.run_for(protocol::Warrant::kLease);
+  EXPECT_FALSE(gets_an_ack());
+  stage.start(kUpper);
+  stage.run_for(millis(50));
+  EXPECT_TRUE(gets_an_ack());
+  EXPECT_FALSE(pages());
+  EXPECT_THAT(delivered(), testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(Leases, AnAcceptedPageStandsUntilThoseOfSilentServersHaveEnded) {
+  cut_off({kUpper});
+  ASSERT_TRUE(pages());
+  stage.turns[0].accept();
+  stage.run_for(protocol::Warrant::kLease);
+  EXPECT_FALSE(protocol::Warrant::is_held(stage.turns[0].warrant));
+  EXPECT_EQ(at_upper(Counter::runs_in_doubt), 1);
+  stage.run_for(millis(100));
+  EXPECT_EQ(at_upper(Counter::runs_in_doubt), 0);
+}
+
+}  // namespace
+}  // namespace ranpool::custody
