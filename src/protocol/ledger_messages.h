@@ -41,7 +41,7 @@ struct PairNotice {
   Phase phase = Phase::kServing;
   RollEcho roll = {};
   node::MapVersion left = 0;    ///< the version of its map, if it has left service
-  Warrant::Number warrant = 0;  ///< if it serves
+  Warrant::Number warrant = 0;  ///< its memory's
   constexpr auto fields() { return std::tie(slot, pair, phase, roll, left, warrant); }
 };
 
@@ -53,8 +53,9 @@ struct RunStart {
   node::FolderId folder = 0;
   Generation least = 0;  ///< if it is fresh, the lowest that its MAC can give new users
   bool is_leaving = false;
-  bool has_age = false;  ///< as node::Host::memory_age, so it would not serve from older memory
-  constexpr auto fields() { return std::tie(upper, folder, least, is_leaving, has_age); }
+  bool has_age = false;     ///< as node::Host::memory_age, so it would not serve from older memory
+  bool has_strays = false;  ///< or it is fresh, and keeps blocks that may become strays
+  constexpr auto fields() { return std::tie(upper, folder, least, is_leaving, has_age, has_strays); }
 };
 
 /// Upper node, to a run that is fresh, waiting or sealed: the application has synced that.

@@ -19,6 +19,7 @@ struct Warrant {
   /// A server's *lease*: it serves a site for only this long after it has last heard that site's upper node
   /// or read the store. So a withdrawal takes hold even beyond a cut, and sooner than a doubt pages.
   static constexpr Nanos kLease = millis(900);
+  static constexpr Number kNone = 1;
   static constexpr bool is_held(Number number) { return number % 2 == 0; }
   std::uint16_t site = 0;
   Number number = 0;
@@ -41,6 +42,7 @@ struct Withdrawn {
     kStale,    ///< its next run will get a new one
     kRemoved,  ///< not before it is added again, so it is to hand over first
     kRetired,  ///< another folder has its place
+    kAdopted,  ///< its users are from before an `adopt`, so it is to hand over and ask for new ones
   };
   Cause cause = Cause::kStale;
   constexpr auto fields() { return std::tie(cause); }

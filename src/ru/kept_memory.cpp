@@ -116,9 +116,12 @@ void KeptMemory::settle_in(std::uint64_t home, std::atomic<std::uint64_t>* age) 
   age_ = age;
   // A crash may fall between the two stores.
   const bool is_behind = age != nullptr && *age != 0 && header_.age - static_cast<std::uint32_t>(*age) > 1;
-  if (header_.home != home || is_behind || (age != nullptr && *age == 0)) forget_roll();
+  if (header_.home != home || is_behind || (age != nullptr && *age == 0)) {
+    forget_roll();
+    if (has_users()) header_.warrant |= 1;
+  }
   if (is_behind) {
-    header_.has_users = 0;
+    forget_users();
     // The same memory may be put back again.
     header_.age = static_cast<std::uint32_t>(*age);
   }

@@ -39,6 +39,7 @@ class KeptMemory {
 
   bool has_users() const { return header_.has_users != 0; }
   void set_has_users() { header_.has_users = 1; }
+  void forget_users() { header_.has_users = 0; }
 
   /// The run in which the place's present user attached, given its generation. Places count from the site's.
   RunId origin(std::size_t place, Generation present) const;
@@ -65,7 +66,8 @@ class KeptMemory {
   void forget_age() {
     if (age_ != nullptr) *age_ = 0;
   }
-  /// As in protocol::Warrant. It counts only with a roll.
+  /// As in protocol::Warrant. It serves only with a roll, and is odd in memory that may not be the latest
+  /// to have had it.
   std::uint32_t warrant() const { return header_.warrant; }
   void set_warrant(std::uint32_t number) { header_.warrant = number; }
 

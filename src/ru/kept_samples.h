@@ -79,6 +79,7 @@ class KeptSamples {
     }
   }
   void drop(Block& block);
+  bool is_empty() const { return by_age_.empty(); }
   bool has_strays() const { return !strays_.empty(); }
   /// Calls `visit(block)` for up to that many, each in its turn.
   void next_strays(std::size_t most, auto&& visit) {

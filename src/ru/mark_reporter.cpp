@@ -273,9 +273,10 @@ void MarkReporter::report(Slot slot, protocol::Pair pair) {
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   news_ = false;
   if (!is_named_)
-    outbox_.add(protocol::RunStart{upper_, context_.host.folder_id(), run_.least_generation(),
-                                   context_.host.duty(context_.self).is_leaving(),
-                                   context_.host.memory_age() != nullptr});
+    outbox_.add(protocol::RunStart{
+        upper_, context_.host.folder_id(), run_.least_generation(),
+        context_.host.duty(context_.self).is_leaving(), context_.host.memory_age() != nullptr,
+        run_.phase() == Run::Phase::kFresh ? !kept_.is_empty() : kept_.has_strays()});
   notice_ = {slot, pair, run_.phase(), roll_.echo(), 0, run_.warrant()};
   // The duty follows the map, so it is read second.
   const node::MapVersion version = context_.host.known_map().version();

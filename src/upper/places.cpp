@@ -16,6 +16,9 @@ constexpr int kVacanciesPerRound = 256;
 // A new run's copy may come before its first notice.
 constexpr Slot kRivalPatience = slot_at(millis(20));
 constexpr Slot kLongWait = slot_at(millis(100));
+// A site names its strays every 16 ms. One that no server can decode must not keep the orphans for ever.
+constexpr Slot kToNameAStray = slot_at(millis(100));
+constexpr Slot kToDecodeAStray = slot_at(millis(500));
 
 }  // namespace
 
@@ -113,6 +116,7 @@ Places::Reply Places::on_copy(const Copy& copy) {
     handing_.pass(copy, false);
     return Reply::kNothing;
   }
+  if (stream->is_orphan() && expects_strays()) strays_.arrived = boots_.now();
   stream->on_copy(copy);
   if (id.run != present() && stream == claimed(id.user) && id.seq >= claim->begun)
     rivalled_.try_emplace(id.user, boots_.now());
@@ -268,6 +272,18 @@ void Places::on_gone(const protocol::Gone& gone) {
   tidy(name);
 }
 
+Places::Reply Places::on_stray(const protocol::CopyId& block) {
+  if (expects_strays()) strays_.named = boots_.now();
+  // No mark will tell of an orphan's ACK.
+  if (Stream* stream = find({block.user, generation_of(block.seq)}); stream != nullptr && stream->is_orphan())
+    stream->vouch(block.run, block.seq, block.seq + 1);
+  return on_copy({.id = block});
+}
+
+bool Places::expects_strays() const {
+  return boots_.now() < std::min(strays_.named + kToNameAStray, strays_.arrived + kToDecodeAStray);
+}
+
 void Places::on_run() {
   for (Place& its : places_) its.claim.reset();
   rivalled_.clear();
@@ -331,6 +347,7 @@ void Places::on_freed(const protocol::CopyId& copy) {
 }
 
 bool Places::judge(const Census::Answers& answers, bool is_settled, bool may_end) {
+  may_end &= is_settled || !expects_strays();
   bool has_moved = false;
   for (auto next = doubts_.begin(); next != doubts_.end();) {
     const auto [name, doubt] = *next++;

@@ -38,6 +38,11 @@ class Places {
   void on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox& outbox);
   void on_old_mark(const protocol::OldMark& mark);
   void on_gone(const protocol::Gone& gone);
+  Reply on_stray(const protocol::CopyId& block);
+  /// The site may have the last copies of orphans' blocks. They get no gap and no end for as long as it goes
+  /// on naming strays, and some of those arrive.
+  void expect_strays() { strays_ = {boots_.now(), boots_.now()}; }
+  bool expects_strays() const;
 
   /// Another run is the present one, and will say which users it has.
   void on_run();
@@ -112,6 +117,11 @@ class Places {
     bool is_counted = false;
     bool may_settle = true;
   };
+  /// As Boots::now.
+  struct Strays {
+    Slot named = slot_at(kLongAgo);
+    Slot arrived = slot_at(kLongAgo);
+  };
 
   Place& place(UserId user) { return places_[user - ledger_.first_user()]; }
   RunId present() const { return ledger_.head().present; }
@@ -148,6 +158,7 @@ class Places {
   std::vector<UserId> owed_;
   std::vector<protocol::BlockId> synced_;  ///< the cursors of this slot's sync
   std::vector<Lagging> lagging_;
+  Strays strays_;
   bool has_disowned_ = false;
 };
 

@@ -163,7 +163,7 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   // It was removed before it served, and must ask for its users again.
   if (reading.run == run() && !is_present() && notice.phase != Phase::kServing) outbox_.set_run(0);
   if (reading.run != run() && reading.start && reading.start->upper == ledger_.reader())
-    on_start(reading.run, *reading.start, notice.phase);
+    on_start(reading.run, *reading.start, notice);
   if (reading.run != run()) {
     // It must learn this life's boot.
     if (std::exchange(greeted_, boots_.now()) != boots_.now()) greet(true);
@@ -174,10 +174,12 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   notice_ = notice;
   boot_ = reading.boot;
   heard_ = boots_.now();
+  // It names them only once it has its new users.
+  if (notice.phase == Phase::kFresh && places_.expects_strays()) places_.expect_strays();
   // It was taken for dead, or its tail was accepted, and it may acknowledge more.
   if (!is_sealed(run()) && notice.phase == Phase::kServing &&
       (!is_present() || ledger_.run(run())->is_settled || ledger_.run(run())->is_accepted))
-    record(run(), 0, notice.phase);
+    record(run(), 0, notice);
   // Whoever has the warrant, it is not this one, and only the present run may be served.
   if (is_retired_ || (notice.phase == Phase::kServing && notice.warrant != warrantor_.number()))
     warrantor_.withdraw();
@@ -233,7 +235,8 @@ void SiteLink::answer(Phase phase) {
   outbox_.flush();
 }
 
-void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
+void SiteLink::on_start(RunId run, const RunStart& start, const PairNotice& notice) {
+  const Phase phase = notice.phase;
   const bool is_known = run == ledger_.head().present;
   // A sealed run is a replay, unless its successor has gone and it has the address again. It then has to be
   // told what became of its users, and to seal anew.
@@ -259,16 +262,20 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
     if (phase == Phase::kFresh) places_.announce_all(ledger_.head().base);
     roll_.on_run(false);
   } else if (is_new) {
-    record(run, start.least, phase);
+    record(run, start.least, notice);
   }
+  if (start.has_strays) places_.expect_strays();
 }
 
-void SiteLink::record(RunId run, Generation least, Phase phase) {
+void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
+  const Phase phase = notice.phase;
+  const bool has_last_warrant = warrantor_.was_issued_last(notice.warrant);
   const bool is_blank = ledger_.is_blank() && ledger_.head().behind == Head::Behind::kNo;
   // Some ledger gave it its users.
   if (ledger_.is_blank() && phase != Phase::kFresh) ledger_.note_behind(Head::Behind::kBeganEmpty);
-  if (phase != Phase::kServing && !(is_blank && phase == Phase::kFresh && !places_.has_users()))
-    warrantor_.issue();
+  if (phase != Phase::kServing && !(is_blank && phase == Phase::kFresh && !places_.has_users())) {
+    warrantor_.issue(phase == Phase::kWaiting && has_last_warrant);
+  }
   Generation base = ledger_.head().base;
   if (phase == Phase::kFresh && !context_.planted(PlantedBug::kReuseNumbers))
     base = is_blank && least == 0 && !places_.has_users() ? 0 : places_.orphan_all(least);
@@ -281,7 +288,10 @@ void SiteLink::record(RunId run, Generation least, Phase phase) {
   // So it does for whichever runs had users before a ledger's first.
   if (ledger_.is_blank() && places_.has_orphans()) ledger_.set_run({});
   const Run* known = ledger_.run(run);
-  ledger_.set_run({.id = run, .order = known != nullptr ? known->order : 0, .warrant = warrantor_.number()});
+  const Warrant::Number warrant = phase != Phase::kServing ? warrantor_.number()
+                                  : has_last_warrant       ? notice.warrant
+                                                           : Warrant::kNone;
+  ledger_.set_run({.id = run, .order = known != nullptr ? known->order : 0, .warrant = warrant});
   Head head = ledger_.head();
   if (std::exchange(head.present, run) != run) places_.on_run();
   head.base = base;
@@ -300,7 +310,7 @@ void SiteLink::on_seal() {
 }
 
 void SiteLink::on_stray(const CopyId& block) {
-  const Places::Reply reply = places_.on_copy({.id = block});
+  const Places::Reply reply = places_.on_stray(block);
   if (reply == Places::Reply::kConfirm) outbox_.add(Confirm{block});
   if (reply == Places::Reply::kLacking) outbox_.add(Lacking{block});
 }
@@ -347,7 +357,8 @@ void SiteLink::tick(std::int64_t& questions, std::optional<Intake> intake) {
       warrantor_.withdraw();
   }
   places_.disown_rivalled(heard_);
-  if (places_.take_news_of_disowning() || (present != nullptr && present->is_settled)) warrantor_.withdraw();
+  if (places_.take_news_of_disowning()) warrantor_.withdraw_from_rivals();
+  if (present != nullptr && present->is_settled) warrantor_.withdraw();
   warrantor_.tick();
   alarm_.tick(silence(), questions);
   // Sites take turns.

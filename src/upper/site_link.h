@@ -65,8 +65,8 @@ class SiteLink {
   bool on_message(Reading& reading, std::uint8_t type, Bytes payload);
   bool on_report(std::uint8_t type, Bytes payload);
   bool on_notice(const Reading& reading, const protocol::PairNotice& notice);
-  void on_start(RunId run, const protocol::RunStart& start, protocol::PairNotice::Phase phase);
-  void record(RunId run, Generation least, protocol::PairNotice::Phase phase);
+  void on_start(RunId run, const protocol::RunStart& start, const protocol::PairNotice& notice);
+  void record(RunId run, Generation least, const protocol::PairNotice& notice);
   /// Whether the present run's memory has every unsettled run's ACKs and third copies.
   bool speaks_for_all() const;
   void on_echo(const protocol::RollEcho& echo);

@@ -146,6 +146,11 @@ void Stream::advance() {
 
 void Stream::on_mark(RunId run, Seq first, Seq next) {
   mark_ = std::max(mark_, next);
+  vouch(run, first, next);
+  advance();
+}
+
+void Stream::vouch(RunId run, Seq first, Seq next) {
   const auto known = std::ranges::find_if(marks_, [&](const Marked& marked) {
     return marked.run == run && marked.first <= next && first <= marked.next;
   });
@@ -159,7 +164,6 @@ void Stream::on_mark(RunId run, Seq first, Seq next) {
   } else {
     *known = {run, std::min(known->first, first), std::max(known->next, next)};
   }
-  advance();
 }
 
 void Stream::on_leave(RunId run, Seq mark) {

@@ -39,6 +39,8 @@ class Stream {
   void set_origin(RunId origin);
   /// The run had the ACKs for these numbers, if it sent them.
   void on_mark(RunId run, Seq first, Seq next);
+  /// The same, but it says nothing of the numbers below.
+  void vouch(RunId run, Seq first, Seq next);
   /// The stream ends once it has reached that run's last mark.
   void on_leave(RunId run, Seq mark);
   /// Another run has the user, and may not know that it left.

@@ -18,6 +18,26 @@ void Warrantor::set(Number next) {
   is_stored_ = false;
 }
 
+void Warrantor::relabel_unsettled(Number from, Number to) {
+  for (Run run : ledger_.runs()) {
+    if (run.is_settled || run.warrant != from) continue;
+    run.warrant = to;
+    ledger_.set_run(run);
+  }
+}
+
+void Warrantor::issue(bool to_heir) {
+  const Number last = last_issued();
+  // First, so that no prefix of the ledger gives their new number to another host.
+  set(last + 2);
+  if (to_heir) relabel_unsettled(last, number());
+}
+
+void Warrantor::withdraw_from_rivals() {
+  relabel_unsettled(last_issued(), protocol::Warrant::kNone);
+  withdraw();
+}
+
 void Warrantor::on_answer(const node::Envelope& server, Number known) {
   // The ledger and the store have both gone back, and some other host may have that one.
   if (known > number()) set(known | 1);

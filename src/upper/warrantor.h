@@ -24,7 +24,12 @@ class Warrantor {
   /// Whether no server, even beyond a cut, still serves one that this life has withdrawn.
   bool have_leases_ended() const { return is_stored_ && boots_.now() >= leases_end_; }
   void withdraw() { set(number() | 1); }
-  void issue() { set((number() | 1) + 1); }
+  /// Whether no host has been given a later one, though this one may have been withdrawn.
+  bool was_issued_last(Number shown) const { return shown == last_issued(); }
+  /// An heir has the very memory that had the last one, whose runs thus become its forebears.
+  void issue(bool to_heir);
+  /// Two memories may have had it, so it gets no heir.
+  void withdraw_from_rivals();
 
   void on_answer(const node::Envelope& server, Number known);
   /// Once a slot.
@@ -32,6 +37,8 @@ class Warrantor {
 
  private:
   void set(Number next);
+  Number last_issued() const { return number() & ~Number{1}; }
+  void relabel_unsettled(Number from, Number to);
 
   Ledger& ledger_;
   TurnTaker& turn_;

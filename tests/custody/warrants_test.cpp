@@ -1,6 +1,6 @@
 // A site that was removed or replaced runs on.
 #include "custody/whole_pool.h"
-#include "support/open_bug.h"
+#include "ru/kept_memory.h"
 
 namespace ranpool::custody {
 namespace {
@@ -42,6 +42,7 @@ class Warrants : public WholePool {
     stage.run_for(millis(250));
     ASSERT_THAT(application.ends, testing::IsSupersetOf(all_ends()));
   }
+  void release_after_a_drain_and_two_restarts(bool is_a_copy);
 
   const node::Members removed{1, {{kSite, {true, 1}}}};
   const node::Members added{2, {{kSite, {false, 2}}}};
@@ -142,7 +143,7 @@ TEST_F(Warrants, AServerWhoseFolderIsRetiredIsNoWitness) {
   EXPECT_THAT(application.ends, UnorderedElementsAreArray(all_ends(0, false)));
 }
 
-TEST_F(Warrants, AUserThatAReturnedSiteReleasesLeavesNothingInDoubt) {
+void Warrants::release_after_a_drain_and_two_restarts(bool is_a_copy) {
   stage.kill(kSite);
   for (const NodeId node : {kUpper, kOwner, kStandby, kThird})
     show_map(node, {1, {{kOwner, {.is_drained = true}}}});
@@ -151,6 +152,7 @@ TEST_F(Warrants, AUserThatAReturnedSiteReleasesLeavesNothingInDoubt) {
   stage.start(kStandby);
   stage.start(kThird);
   stage.run_for(millis(100));
+  if (is_a_copy) ru::KeptMemory(stage.settings, cell.kept).settle_in(1);
   stage.start(kSite);
   stage.run_for(millis(100));
   send(1);
@@ -164,7 +166,15 @@ TEST_F(Warrants, AUserThatAReturnedSiteReleasesLeavesNothingInDoubt) {
   ASSERT_EQ(cell.mark(kUser), 2);
   cell.departed = {kUser};
   stage.run_for(millis(1500));
-  const test::OpenBug open_bug("W821");
+}
+
+TEST_F(Warrants, ACopyOfAReturnedSitesStateSettlesNoEnd) {
+  release_after_a_drain_and_two_restarts(true);
+  EXPECT_THAT(application.ends, ElementsAre(End{kUser, 0, false}));
+}
+
+TEST_F(Warrants, AUserThatAReturnedSiteReleasesLeavesNothingInDoubt) {
+  release_after_a_drain_and_two_restarts(false);
   EXPECT_THAT(delivered(), ElementsAre(0, 1));
   EXPECT_THAT(application.ends, ElementsAre(End{kUser, 0, true}));
 }

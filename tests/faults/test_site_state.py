@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, open_bug, run
+from harness import FaultTest, Pool, edit, now, run
 from harness.host import overwrite
 
 STATE = "node-state"
@@ -16,18 +16,14 @@ def leave_only_third_copies(pool: Pool) -> None:
     pool.kill(pool.site)
 
 
-def expect_a_page_for_the_loss(
-    pool: Pool, lost_from: float, lost_until: float, late_until: float = 0
-) -> None:
+def expect_a_page_for_the_loss(pool: Pool, lost_from: float, lost_until: float) -> None:
     """No node has a trace of what was acknowledged after the backup, so its users must end as unsettled."""
     pool.quiet()
     pool.expect(
         "the later blocks come", lambda: all(ack.time < lost_until for ack in pool.ledger().missing())
     )
     pool.expect("a loss cannot be ruled out", lambda: pool.upper.metric("runs_in_doubt"))
-    ledger = pool.judge(named_loss_from=lost_from, may_be_late=True)
-    if late := [call for call in ledger.late() if ledger.acked[call.place, call.seq].time > late_until]:
-        raise AssertionError(f"an acknowledged block comes late: {late[0]}")
+    pool.judge(named_loss_from=lost_from)
 
 
 def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
@@ -50,7 +46,7 @@ def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
     if not pool.allow_service(0.3, 100) and not pool.site.is_running:
         pool.power_off(pool.site)
         pool.start()
-    expect_a_page_for_the_loss(pool, 0 if head else saved, lost_until, 0 if head else lost_until)
+    expect_a_page_for_the_loss(pool, 0 if head else saved, lost_until)
 
 
 class SiteState(FaultTest):
@@ -121,10 +117,8 @@ class SiteState(FaultTest):
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
 
-    @open_bug("W847")
     def test_blocks_of_an_old_state_come_in_order(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
-        pool.promise_patience_s = pool.patience_s
         roll_back(pool, b"")
         self.assertEqual(len(pool.ledger().late()), 0)
 
