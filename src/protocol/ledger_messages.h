@@ -76,6 +76,14 @@ struct Roll {
   constexpr auto fields() { return std::tie(number, length); }
 };
 
+/// Upper node, just before that Roll: each server's `boot_tag` in it, or 0.
+struct RolledBoots {
+  static constexpr std::uint8_t kType = 160;
+  std::uint32_t number = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(number, length); }
+};
+
 /// Site: the run will never take another ACK, and has had none above its marks. This boot of the upper node
 /// has echoed all of those marks, and the run has no Stray.
 struct Seal {

@@ -276,6 +276,11 @@ bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
     return for_each_entry<Roll>(
         payload, [&](const Roll& roll, Bytes members) { return roll_.on_roll(upper, roll, members); });
   }
+  if (type == RolledBoots::kType) {
+    return for_each_entry<RolledBoots>(payload, [&](const RolledBoots& rolled, Bytes tags) {
+      return roll_.former_boots().on_rolled(upper, rolled, tags);
+    });
+  }
   // The rest is about users.
   if (!memory_.has_users()) return true;
   switch (type) {

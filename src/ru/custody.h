@@ -42,7 +42,10 @@ class Custody {
 
   /// For a datagram that is another part's to read. If it is the upper node's, it shows that that node lives.
   void hear_upper(const node::Datagram& datagram);
-  void hear_server(const node::Envelope& envelope) { holders_.on_heard(envelope); }
+  void hear_server(const node::Envelope& envelope) {
+    holders_.on_heard(envelope);
+    roll_.former_boots().on_heard(envelope);
+  }
   /// Whether the datagram was good.
   bool from_upper(const node::Datagram& datagram);
   /// The same for one message.

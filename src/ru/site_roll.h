@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ru/former_boots.h"
 #include "ru/run.h"
 
 namespace ranpool::ru {
@@ -31,6 +32,8 @@ class SiteRoll {
     return server.kind() == NodeKind::kServer && server.index() / 8U < members_.size() &&
            (members_[server.index() / 8] >> server.index() % 8 & 1) != 0;
   }
+  bool may_hold(NodeId server) const { return has(server) && !former_boots_.is_heard(server); }
+  FormerBoots& former_boots() { return former_boots_; }
 
  private:
   protocol::Context& context_;
@@ -39,6 +42,7 @@ class SiteRoll {
   const Run& run_;
   UserId first_user_;
   std::vector<std::uint8_t> members_;
+  FormerBoots former_boots_{context_};
   protocol::RollEcho echo_;
   std::uint32_t closing_ = 0;
   Slot last_sent_ = slot_at(kLongAgo);

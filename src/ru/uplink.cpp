@@ -248,7 +248,7 @@ void Uplink::take_ack(OpenSlot& open, Attempt& attempt, const Ack& ack) {
   const protocol::BlockId id{attempt.block.pusch.user, attempt.block.seq};
   // Its user may have been ended.
   if (ack.run != custody_.run().id() || !custody_.run().is_serving() || id.seq < mac_.mark(id.user)) return;
-  if (!custody_.roll().has(ack.holders.owner) || !custody_.roll().has(ack.holders.standby)) return;
+  if (!custody_.roll().may_hold(ack.holders.owner) || !custody_.roll().may_hold(ack.holders.standby)) return;
   if (!mac_.may_pass(attempt.block)) {
     attempt.ack = ack;
     open.has_waiting_acks = true;

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/random.h"
+#include "protocol/boot_tag.h"
 #include "protocol/context.h"
 #include "protocol/ledger_messages.h"
 #include "upper/lines.h"
@@ -29,9 +29,9 @@ class Boots {
     ++changes_;
   }
 
-  /// A server takes a new life whenever another may have had its address, which is as bad as a restart.
   static BootTag tag_of(const node::Envelope& from) {
-    return static_cast<BootTag>(kUnknownBoot + 1 + mix(from.boot, from.life) % (kDrained - kUnknownBoot - 1));
+    static_assert(protocol::kFirstBootTag > kUnknownBoot && protocol::kEndOfBootTags <= kDrained);
+    return protocol::boot_tag(from);
   }
 
   void on_heard(const node::Envelope& from) {

@@ -18,6 +18,9 @@ void RollCall::draw() {
   if (!std::ranges::equal(members_, before, [](auto now, auto then) { return (now & ~then) == 0; }))
     saved_by_ = calls_.last();
   changes_ = boots_.changes();
+  tags_.resize(drawn.size() * sizeof(BootTag));
+  WireWriter writer(tags_.data());
+  for (const BootTag tag : drawn) writer.put(tag);
   if (unsaved_.size() == kMostUnsaved) unsaved_.erase(unsaved_.begin());
   unsaved_[++number_] = std::move(drawn);
 }
@@ -86,6 +89,7 @@ bool RollCall::on_echo(const protocol::RollEcho& echo, bool speaks_for_all, prot
   }
   if (!calls_.is_synced(saved_by_)) return has_closed;
   if (!is_ours || echo.held != number_) {
+    outbox.add_with(protocol::RolledBoots{number_}, tags_);
     outbox.add_with(protocol::Roll{number_}, members_);
     outbox.flush();
   }

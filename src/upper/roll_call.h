@@ -45,6 +45,7 @@ class RollCall {
   std::uint32_t number_ = 0;
   std::map<std::uint32_t, std::vector<BootTag>> unsaved_;  ///< by number
   std::vector<std::uint8_t> members_;                      ///< of the last, as in protocol::Roll
+  std::vector<std::uint8_t> tags_;                         ///< the same, as in protocol::RolledBoots
   Calls::Number saved_by_ = 0;
 };
 
