@@ -190,7 +190,9 @@ void Follower::report_drained(const MapStore::Stored& stored, PoolMap pool_map, 
     node::Duty& duty = process_.duty(id);
     // The end of a scenario's event may have called it off.
     duty.set_leaving(true);
-    if (duty.has_left()) pool_map.set(id, State::kDrained);
+    if (!duty.has_left()) continue;
+    pool_map.set(id, State::kDrained);
+    if (id.kind() == NodeKind::kServer) pool_map.note_drained(id, process_.known_map->drained());
   }
   if (obeyed_ == pool_map) return;
   pool_map.next_version();

@@ -63,6 +63,17 @@ PoolMap::PoolMap(const protocol::Settings& settings, const std::string& json) : 
       if (version > 0) (*dates)[node_named(name)] = version;
     }
   }
+  const Json drained = document.value("drained", Json::object());
+  for (const auto& [name, value] : drained.items()) {
+    if (!value.is_object() || !value.value("heirs", Json()).is_array())
+      throw InputError("'drained' must give servers with their boot and heirs");
+    node::Drained& its = drained_[node_named(name)];
+    its.boot = static_cast<std::uint32_t>(number(value, "boot"));
+    for (const Json& heir : value["heirs"]) {
+      its.heirs.insert({static_cast<std::uint16_t>(number(heir, "server")),
+                        static_cast<std::uint32_t>(number(heir, "boot"))});
+    }
+  }
   const Json addresses = document.value("addresses", Json::object());
   for (const auto& [name, value] : addresses.items()) {
     const auto address = live::Address::parse(value.is_string() ? value.get<std::string>() : "");
@@ -95,6 +106,11 @@ std::string PoolMap::json() const {
   if (named.applied_ns != 0) document["applied_ns"] = named.applied_ns;
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, version] : called_) document["called"][node.name()] = version;
+  for (const auto& [node, drained] : drained_) {
+    Ordered heirs = Ordered::array();
+    for (const auto& [server, boot] : drained.heirs) heirs.push_back({{"server", server}, {"boot", boot}});
+    document["drained"][node.name()] = {{"boot", drained.boot}, {"heirs", heirs}};
+  }
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
   for (const auto& [site, upper] : homes_)
     document["homes"][NodeId::site(site).name()] = NodeId::upper(upper).name();
@@ -138,6 +154,7 @@ void PoolMap::advance_to(std::int64_t known) {
     if (state(node) == State::kOut) version = version_;
   }
   // It may have been called back since, and hold blocks again.
+  drained_.clear();
   for (auto& [node, exception] : exceptions_) {
     if (node.kind() == NodeKind::kServer) called_[node] = version_;
     if (exception == State::kDrained) exception = State::kDraining;
@@ -148,6 +165,7 @@ node::Members PoolMap::members() const {
   node::Members members{static_cast<node::MapVersion>(version_), {}, homes_};
   for (const auto& [node, version] : since_) members.terms[node].since = version;
   for (const auto& [node, version] : called_) members.terms[node].called = version;
+  for (const auto& [node, drained] : drained_) members.terms[node].drained = drained;
   for (const auto& [node, state] : exceptions_) {
     if (state == State::kOut) members.terms[node].is_out = true;
     if (state == State::kDrained) members.terms[node].is_drained = true;
@@ -213,6 +231,7 @@ void PoolMap::set(NodeId node, State state) {
   if ((state == State::kOut) != (this->state(node) == State::kOut)) since_[node] = version_ + 1;
   if (node.kind() == NodeKind::kServer && state == State::kIn && this->state(node) != State::kIn)
     called_[node] = version_ + 1;
+  if (state < State::kDrained) drained_.erase(node);
   exceptions_[node] = state;
   if (state == State::kIn) exceptions_.erase(node);
 }

@@ -48,6 +48,10 @@ class PoolMap {
   State state(NodeId node) const;
   /// A change for the next version.
   void set(NodeId node, State state);
+  /// For an upper node that was away. It lasts until the server is called back.
+  void note_drained(NodeId server, const node::Drained& drained) {
+    if (drained.boot != 0) drained_[server] = drained;
+  }
   /// The same for `out`, with a date even if it is out already as a spare.
   void declare_dead(NodeId node);
   /// The upper node that has the site whenever it runs and is in service.
@@ -87,6 +91,7 @@ class PoolMap {
   std::map<NodeId, node::MapVersion> called_;  ///< of servers that were ever put back into service
   std::map<int, int> homes_;                   ///< of the sites that have been moved
   std::map<NodeId, live::Address> addresses_;
+  std::map<NodeId, node::Drained> drained_;
   Retired retired_;
   bool has_dates_ = true;  ///< they were stored, and not assumed
 };

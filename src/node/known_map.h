@@ -7,7 +7,9 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/ids.h"
@@ -23,6 +25,21 @@ namespace ranpool::node {
 /// Rises with each change of the pool map. 0 is the pool as it was configured.
 using MapVersion = std::uint32_t;
 
+/// A boot of a server that a drain has handed blocks to.
+struct Heir {
+  std::uint16_t server = 0;
+  std::uint32_t boot = 0;  ///< as protocol::boot_tag
+  constexpr auto fields() { return std::tie(server, boot); }
+  auto operator<=>(const Heir&) const = default;
+};
+
+/// A server's own word of its drain.
+struct Drained {
+  std::uint32_t boot = 0;  ///< as protocol::boot_tag, and 0 for no word
+  std::set<Heir> heirs = {};
+  bool operator==(const Drained&) const = default;
+};
+
 /// Who is in the pool at one version of its map. A node that is draining or drained is still in.
 struct Members {
   struct Term {
@@ -30,6 +47,7 @@ struct Members {
     MapVersion since = 0;  ///< the version that last added or removed it
     bool is_drained = false;
     MapVersion called = 0;  ///< the version that last put it back into service
+    Drained drained = {};   ///< since then
     /// It may be stopped at any time, so nothing new may rest on it.
     bool is_idle() const { return is_out || is_drained; }
     bool operator==(const Term&) const = default;
@@ -85,6 +103,22 @@ class KnownMap {
     return std::ranges::count(retired_of(node), folder) > 0;
   }
 
+  /// As a server's shard leaves, for the upper nodes and the map.
+  void note_drained(int shard, const Drained& drained) {
+    const std::scoped_lock lock(lock_);
+    drained_[shard] = drained;
+  }
+  /// Of all shards.
+  Drained drained() const {
+    const std::scoped_lock lock(lock_);
+    Drained all;
+    for (const auto& [shard, its] : drained_) {
+      all.boot = its.boot;
+      all.heirs.insert(its.heirs.begin(), its.heirs.end());
+    }
+    return all;
+  }
+
   /// By site, as protocol::Warrant.
   using Warrants = std::map<int, std::uint32_t>;
   /// Those of the store. A server's follower gives nothing until it has read them.
@@ -129,6 +163,7 @@ class KnownMap {
 
   mutable std::mutex lock_;
   Members members_;
+  std::map<int, Drained> drained_;
   std::map<NodeId, std::vector<FolderId>> retired_;
   std::optional<Warrants> warrants_ = Warrants{};
   std::function<void()> wake_ = [] {};

@@ -188,13 +188,13 @@ struct Gone {
 
 // Between an upper node and the site's shard of a server.
 
-/// Server, in place of its greetings: it has drained, and two others hold each of its blocks. The map says so
-/// too, but not of which boot.
+/// Server, in place of its greetings: it has drained, and two others hold each of its blocks. A node::Heir
+/// follows for each of those. The map says so too, but later.
 struct HandedOn {
   static constexpr std::uint8_t kType = 144;
   node::MapVersion called = 0;  ///< as in Members::Term, to tell this drain from a later one
-  Nanos since = 0;
-  constexpr auto fields() { return std::tie(called, since); }
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(called, length); }
 };
 
 /// Upper node: what do you hold, and what have you freed, of the site's places from `first` on? They are

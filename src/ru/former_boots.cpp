@@ -35,7 +35,7 @@ void FormerBoots::on_heard(const node::Envelope& server) {
   if (server.from.index() >= std::ssize(servers_)) return;
   Server& its = servers_[server.from.index()];
   const bool is_former =
-      !its.former.empty() && std::ranges::count(its.former, protocol::boot_tag(server)) > 0;
+      !its.former.empty() && std::ranges::count(its.former, protocol::boot_tag(server.boot, server.life)) > 0;
   its.is_heard_until = is_former ? context_.steady(context_.now) + kHeardFor : kLongAgo;
 }
 

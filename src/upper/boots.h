@@ -16,7 +16,7 @@ class Boots {
   struct Drain {
     BootTag boot = 0;
     BootTag as_drained = 0;
-    Nanos since = 0;
+    std::set<node::Heir> heirs = {};
   };
 
   /// It outlives this.
@@ -31,7 +31,7 @@ class Boots {
 
   static BootTag tag_of(const node::Envelope& from) {
     static_assert(protocol::kFirstBootTag > kUnknownBoot && protocol::kEndOfBootTags <= kDrained);
-    return protocol::boot_tag(from);
+    return protocol::boot_tag(from.boot, from.life);
   }
 
   void on_heard(const node::Envelope& from) {
@@ -41,20 +41,23 @@ class Boots {
     ++changes_;
     restarted_ = now_;
     its.folder = 0;
-    its.first_sent = from.sent;
   }
   /// One that has handed on greets no more, until it is called back.
   void on_greeting(NodeId server) {
     changes_ += std::exchange(servers_[server.index()].is_serving, true) ? 0 : 1;
   }
-  /// The present boot's word.
-  void on_handed_on(NodeId server, const protocol::HandedOn& said) {
+  /// The present boot's word. Returns whether it was good.
+  bool on_handed_on(NodeId server, const protocol::HandedOn& said, Bytes heirs) {
     Server& its = servers_[server.index()];
+    Drain drain{its.boot, kDrained | said.called};
+    if (!protocol::for_each_entry<node::Heir>(heirs,
+                                              [&](const node::Heir& heir) { drain.heirs.insert(heir); }))
+      return false;
     its.is_serving = false;
-    const Drain drain{its.boot, kDrained | said.called, said.since};
-    if (drain.boot == its.drain.boot && drain.as_drained == its.drain.as_drained) return;
-    its.drain = drain;
+    if (drain.boot == its.drain.boot && drain.as_drained == its.drain.as_drained) return true;
+    its.drain = std::move(drain);
     ++changes_;
+    return true;
   }
   void set_folder(NodeId server, node::FolderId folder) { servers_[server.index()].folder = folder; }
   /// Once a slot.
@@ -69,6 +72,9 @@ class Boots {
       const bool was_called = std::exchange(its.as_drained, kDrained | term.called) != its.as_drained;
       const bool was_idle = std::exchange(its.is_idle, term.is_idle());
       changes_ += was_idle != its.is_idle || was_called ? 1 : 0;
+      if (term.drained.boot == 0 || its.drain.as_drained == its.as_drained) continue;
+      its.drain = {term.drained.boot, its.as_drained, term.drained.heirs};
+      ++changes_;
     }
   }
 
@@ -92,8 +98,6 @@ class Boots {
   bool is_serving(int server) const { return servers_[server].is_serving; }
   /// The last that the server has told of.
   const Drain& drain_of(int server) const { return servers_[server].drain; }
-  /// On its own clock: since when its boot is known to run.
-  Nanos first_sent(int server) const { return servers_[server].first_sent; }
   /// What a roll has of a server that has drained since it was last called into service.
   BootTag as_drained(int server) const { return servers_[server].as_drained; }
   /// Whether a block may rest on the server that a roll has with this boot.
@@ -111,7 +115,6 @@ class Boots {
     Slot heard = 0;
     node::FolderId folder = 0;
     bool is_serving = false;
-    Nanos first_sent = kNever;
     Drain drain = {};
     BootTag as_drained = kDrained;
   };

@@ -269,8 +269,9 @@ class Endpoint final : public node::Node {
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case HandedOn::kType:
-          return for_each_entry<HandedOn>(payload,
-                                          [&](const HandedOn& said) { boots_.on_handed_on(server, said); });
+          return for_each_entry<HandedOn>(payload, [&](const HandedOn& said, Bytes heirs) {
+            return boots_.on_handed_on(server, said, heirs);
+          });
         case Hello::kType:
           boots_.on_greeting(server);
           return for_each_entry<Hello>(payload, [&](const Hello& hello) {

@@ -25,13 +25,15 @@ void RollCall::draw() {
   unsaved_[++number_] = std::move(drawn);
 }
 
-// A drain hands blocks to any server in service, and that may have been in an earlier boot than the one
-// heard.
-void RollCall::doubt_heirs(std::vector<BootTag>& roll, Nanos handed_on) const {
-  for (int server = 0; server < boots_.servers(); ++server) {
-    const bool is_new = roll[server] == 0 || roll[server] >= kDrained || entered_.contains(server);
-    if (is_new && !boots_.is_idle(server) && boots_.first_sent(server) > handed_on)
-      roll[server] = kUnknownBoot;
+// A drain hands blocks to any server in service, which the roll may lack, or have in a later boot.
+void RollCall::enter_heirs(std::vector<BootTag>& roll, const Boots::Drain& drain) {
+  for (const auto& [server, boot] : drain.heirs) {
+    BootTag& rolled = roll[server];
+    const Boots::Drain& its = boots_.drain_of(server);
+    const bool has_handed_on = !boots_.may_hold(server, rolled) && rolled != 0;
+    if (has_handed_on ? its.boot == boot : rolled == boot) continue;
+    const bool held_nothing = rolled == 0 || (rolled >= kDrained && fenced_.erase(server) > 0);
+    rolled = held_nothing ? boot : kUnknownBoot;
   }
 }
 
@@ -46,9 +48,13 @@ void RollCall::follow_drains(bool is_fenced) {
     if (boots_.is_idle(server)) {
       const bool is_rolled =
           (boot != 0 && boot == drain.boot) || (boot >= kDrained && fenced_.contains(server));
-      if (is_rolled && boot != drain.as_drained && drain.as_drained == boots_.as_drained(server)) {
+      const bool knows_heirs = drain.heirs.empty() || drain.heirs.rbegin()->server < boots_.servers();
+      if (is_rolled && boot != drain.as_drained && drain.as_drained == boots_.as_drained(server) &&
+          knows_heirs) {
         boot = drain.as_drained;
-        doubt_heirs(roll, drain.since);
+        enter_heirs(roll, drain);
+        // An heir may have drained too.
+        followed_ = UINT64_MAX;
       }
       if (is_fenced && boot == boots_.as_drained(server)) fenced_.insert(server);
     } else if (boot >= kDrained && !fenced_.contains(server)) {
@@ -57,7 +63,6 @@ void RollCall::follow_drains(bool is_fenced) {
     } else if ((boot == 0 || boot >= kDrained) && boots_.is_serving(server)) {
       boot = boots_.of(server);
       fenced_.erase(server);
-      entered_.insert(server);
     }
   }
   ledger_.set_roll(roll);

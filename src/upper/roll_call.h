@@ -31,7 +31,7 @@ class RollCall {
 
  private:
   void draw();
-  void doubt_heirs(std::vector<BootTag>& roll, Nanos handed_on) const;
+  void enter_heirs(std::vector<BootTag>& roll, const Boots::Drain& drain);
 
   protocol::Context& context_;
   Calls& calls_;
@@ -40,8 +40,7 @@ class RollCall {
   std::uint64_t changes_ = 0;
   std::uint64_t followed_ = UINT64_MAX;
   bool was_fenced_ = false;
-  std::set<int> fenced_;   ///< drained servers that were still idle when the site was
-  std::set<int> entered_;  ///< servers whose boots have entered the roll with no echo
+  std::set<int> fenced_;  ///< drained servers that were still idle when the site was
   std::uint32_t number_ = 0;
   std::map<std::uint32_t, std::vector<BootTag>> unsaved_;  ///< by number
   std::vector<std::uint8_t> members_;                      ///< of the last, as in protocol::Roll

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
 
 # A doubt pages after a second.
 PAGE_S = 1.1
@@ -78,10 +78,14 @@ class FalseAlarms(FaultTest):
         pool.stop(pool.upper)
         self.expect_clean_ends(pool)
 
-    def retire_two_servers_unheard(self) -> Pool:
+    def retire_two_servers_unheard(self, crash_first: bool = False) -> Pool:
         pool = self.serving(Pool(servers=4, etcd=True))
         pool.power_off(pool.site)
         pool.stop(pool.upper)
+        if crash_first:
+            pool.power_off(*pool.servers[2:])
+            pool.start(*pool.servers[2:])
+            pool.until_map_is_read(*pool.servers[2:])
         for server in pool.servers[2:]:
             pool.command("drain", server)
             pool.allow(0.3)
@@ -89,10 +93,9 @@ class FalseAlarms(FaultTest):
             pool.stop(server)
         return pool
 
-    def test_two_servers_are_retired_while_a_site_and_its_upper_node_are_off(self) -> None:
-        self.expect_a_page_that_does_not_say_lost(self.retire_two_servers_unheard())
+    def test_two_servers_crash_and_are_retired_while_a_site_and_its_upper_node_are_off(self) -> None:
+        self.expect_a_page_that_does_not_say_lost(self.retire_two_servers_unheard(crash_first=True))
 
-    @open_bug("W412")
     def test_two_servers_are_retired_unheard_and_nothing_pages(self) -> None:
         self.expect_clean_ends(self.retire_two_servers_unheard())
 

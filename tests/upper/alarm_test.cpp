@@ -1,3 +1,4 @@
+#include "protocol/boot_tag.h"
 #include "upper/played_pool.h"
 
 namespace ranpool::upper {
@@ -22,9 +23,23 @@ class Alarm : public PlayedPool {
     for (const int server : indices) ++servers[server].life;
     pass(millis(5));
   }
-  void drain(int server, std::optional<Nanos> since = {}) {
+  node::Heir present(std::uint16_t server) const {
+    return {server, protocol::boot_tag(servers[server].life, servers[server].life)};
+  }
+  void remove(int server) {
     node::Members::Term& term = members_.terms[NodeId::server(server)];
-    say(server, protocol::HandedOn{term.called, since.value_or(stage.now())});
+    term.is_out = true;
+    term.since = members_.version + 1;
+    show_next_map();
+  }
+  void drain(int server, std::optional<node::Heir> heir = {}) {
+    node::Members::Term& term = members_.terms[NodeId::server(server)];
+    std::vector<std::uint8_t> heirs(heir ? wire_size<node::Heir>() : 0);
+    if (heir) WireWriter(heirs.data()).put(*heir);
+    if (servers[server].is_up) {
+      stage.play({NodeId::server(server), servers[server].life}, kUpper,
+                 [&](auto& outbox) { outbox.add_with(protocol::HandedOn{term.called}, heirs); });
+    }
     term.is_drained = true;
     show_next_map();
   }
@@ -100,11 +115,27 @@ TEST_F(Alarm, NorIsOneThatMayHaveRestartedSinceADrainHandedItBlocks) {
   reports = false;
   pass(millis(100));
   drain(0);
-  const Nanos handed_on = stage.now();
+  const node::Heir heir = present(0);
   pass(millis(1));
   restart({0, 2});
   add(0);
-  drain(1, handed_on);
+  drain(1, heir);
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+}
+
+TEST_F(Alarm, AnHeirThatIsRemovedUnheardCountsAsLost) {
+  drain(2);
+  servers[2].is_up = false;
+  say(protocol::Seal{upper_boot});
+  begin(kSecondRun, Phase::kWaiting);
+  begin(kSecondRun);
+  reports = false;
+  remove(2);
+  restart({1});
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+  drain(0, present(2));
   pass(kLongEnoughToPage);
   EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
 }

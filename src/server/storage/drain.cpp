@@ -1,5 +1,7 @@
 #include "server/storage/drain.h"
 
+#include "protocol/boot_tag.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -26,6 +28,8 @@ void Drain::enter(Step step) {
   handover_.start_afresh();
   sites_.set_leaving(step != Step::kServing);
   if (step != Step::kLeft) return;
+  context_.host.known_map().note_drained(
+      context_.shard, {protocol::boot_tag(context_.boot, context_.host.life()), handover_.heirs()});
   // It keeps its blocks, since peers may count on them again if it returns, but they are no longer its care.
   using node::Counter;
   for (const Counter gauge : {Counter::held_blocks, Counter::held_bytes, Counter::single_copy_blocks}) {

@@ -1,5 +1,7 @@
 #include "server/storage/handover.h"
 
+#include "protocol/boot_tag.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -79,8 +81,12 @@ bool Handover::advance() {
   }
   if (!pending_.empty()) return false;
   // All in one turn, which also finds new blocks, and holders that have been lost since they answered.
+  heirs_.clear();
   store_.blocks().for_each([&](const HeldBlock& block) {
-    if (missing(progress_of(block.id)) > 0) pending_.push_back(block.id);
+    BlockProgress& progress = progress_of(block.id);
+    if (missing(progress) > 0) pending_.push_back(block.id);
+    for (const Holder& holder : progress.holders)
+      heirs_.insert({static_cast<std::uint16_t>(holder.server.index()), holder.boot});
   });
   return pending_.empty() || context_.planted(protocol::PlantedBug::kLeaveAtOnce);
 }
@@ -90,7 +96,9 @@ void Handover::on_answer(NodeId from, const protocol::Answer& answer) {
   if (answer.round != round_ || found == progress_.end()) return;
   auto& holders = found->second.holders;
   if (holders.size() < holders.capacity() && is_apart_from_holders(found->second, from)) {
-    holders.push_back({from, peers_.epoch(from)});
+    const protocol::Incarnations& known = context_.incarnations;
+    holders.push_back(
+        {from, peers_.epoch(from), protocol::boot_tag(known.boot_of(from), known.life_of(from))});
   }
 }
 

@@ -20,11 +20,14 @@ class Handover {
   /// Once a slot. Returns whether, now, every held block has two other holders that can be reached.
   bool advance();
   void on_answer(NodeId from, const protocol::Answer& answer);
+  /// Those holders, when `advance` last said so.
+  const std::set<node::Heir>& heirs() const { return heirs_; }
 
  private:
   struct Holder {
     NodeId server;
     std::uint32_t epoch = 0;
+    std::uint32_t boot = 0;  ///< as protocol::boot_tag
   };
   struct BlockProgress {
     boost::container::static_vector<Holder, 4> holders;
@@ -48,6 +51,7 @@ class Handover {
   std::size_t unpaid_bytes_ = 0;  ///< a large block is paid off over the following slots
   std::map<Key, BlockProgress> progress_;
   std::deque<protocol::CopyId> pending_;
+  std::set<node::Heir> heirs_;
 };
 
 }  // namespace ranpool::server

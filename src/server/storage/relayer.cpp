@@ -191,13 +191,19 @@ void Relayer::speak_of_blocks(Upper& upper) {
 }
 
 void Relayer::tell_handed_on() {
-  if (!handed_on_) handed_on_ = {context_.host.known_map().members().of(context_.self).called, context_.now};
+  if (!handed_on_) {
+    const node::KnownMap& known = context_.host.known_map();
+    heirs_ = known.drained().heirs;
+    handed_on_ = {known.members().of(context_.self).called,
+                  static_cast<std::uint16_t>(heirs_.size() * wire_size<node::Heir>())};
+  }
   for (Upper& upper : uppers_) {
     if (context_.now < upper.told_handed_on + kGreetEvery) continue;
     upper.told_handed_on = context_.now;
     // If it is called back, it takes that back at once.
     upper.greeted = kLongAgo;
-    upper.outbox.add(*handed_on_);
+    WireWriter out = upper.outbox.add(*handed_on_, handed_on_->length);
+    for (const node::Heir& heir : heirs_) out.put(heir);
     flush(upper);
   }
 }

@@ -93,6 +93,7 @@ class Relayer {
 
   protocol::Context& context_;
   std::optional<protocol::HandedOn> handed_on_;
+  std::set<node::Heir> heirs_;
   Tenures tenures_{context_.settings};
   std::deque<Upper> uppers_;
   Allowance allowance_;
