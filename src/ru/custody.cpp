@@ -18,6 +18,8 @@ constexpr Slot kPassedOver = slot_at(millis(50));
 constexpr Slot kSlotsPerClearing = 32;
 constexpr Slot kFavourLasts = slot_at(millis(50));
 constexpr Nanos kMemoryRefusalLasts = millis(4);
+// After an `adopt`. What is not safe by then goes on as strays, so that one block cannot stop the cells.
+constexpr Nanos kToHandOver = millis(500);
 
 /// Of term 0 if the datagram begins with none. Nothing if it is no upper node's own, for this site.
 std::optional<Tenure> tenure_in(const node::Datagram& datagram) {
@@ -197,6 +199,7 @@ void Custody::try_to_seal() {
 }
 
 void Custody::begin_next_run() {
+  hands_over_until_ = kNever;
   run_.renew();
   roll_.on_new_run();
   marks_.start_over();
@@ -228,9 +231,17 @@ bool Custody::on_recorded(const Recorded& recorded) {
 void Custody::on_withdrawn(Withdrawn::Cause cause) {
   if (cause == Withdrawn::Cause::kRetired)
     return context_.host.known_map().retire(context_.self, context_.host.folder_id());
+  if (run_.is_sealed()) return;
   // No ledger takes a new run of a removed site.
-  const bool may_end = cause != Withdrawn::Cause::kRemoved || (turnover().is_informed() && has_handed_over());
-  if (may_end && !run_.is_sealed()) begin_next_run();
+  if (cause == Withdrawn::Cause::kRemoved && !(turnover().is_informed() && has_handed_over())) return;
+  if (cause == Withdrawn::Cause::kAdopted) {
+    // Only its marks can tell that ledger what it lacks.
+    const Nanos now = context_.steady(context_.now);
+    hands_over_until_ = std::min(hands_over_until_, now + kToHandOver);
+    if (!turnover().is_informed() || (!has_handed_over() && now < hands_over_until_)) return;
+    memory_.forget_users();
+  }
+  begin_next_run();
 }
 
 bool Custody::follow(const node::Envelope& envelope, const Tenure& tenure) {

@@ -105,6 +105,7 @@ class Custody {
   HolderWatch holders_{context_, mac_, kept_, recaller_};
   protocol::Pair pair_;
   bool is_silent_ = false;
+  Nanos hands_over_until_ = kNever;  ///< on the steady clock
   Nanos servers_full_until_ = kLongAgo;
   /// The one block whose attempts stay whatever memory they take, and the slot of its latest.
   protocol::BlockId favoured_;

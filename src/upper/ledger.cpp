@@ -19,7 +19,7 @@ std::size_t Ledger::room_in(const Application& application, const protocol::Sett
   const std::size_t most = application.most_entries();
   if (most == Application::kEntriesAsNeeded) return std::max(enough, Application::kUsualEntries);
   // A place's floor and its last span are never erased.
-  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 4) {
+  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 5) {
     throw InputError(fmt::format("the application's most_entries is {}, and a site of {} places needs {}",
                                  most, places, enough));
   }
@@ -66,6 +66,8 @@ void Ledger::load(Key key, const Line& line) {
     head_key_ = key;
   } else if (const auto* left = std::get_if<LeftTurns>(&line)) {
     left_turns_ = {*left, key};
+  } else if (const auto* adopted = std::get_if<Adopted>(&line)) {
+    adopted_ = {*adopted, key};
   } else if (const auto* run = std::get_if<Run>(&line)) {
     runs_[run->id] = {*run, key};
   } else if (const auto* part = std::get_if<RollPart>(&line)) {
@@ -184,6 +186,11 @@ void Ledger::leave_turn(std::uint64_t value) {
   std::shift_right(values.begin(), values.end(), 1);
   values.front() = value;
   write(left_turns_->key, left_turns_->line);
+}
+
+void Ledger::note_adopted(std::uint32_t warrant) {
+  adopted_ = {{warrant}, adopted_ ? adopted_->key : take_key()};
+  write(adopted_->key, adopted_->line);
 }
 
 const Run* Ledger::run(RunId id) const {

@@ -39,6 +39,9 @@ class Ledger {
   const Head& head() const { return head_; }
   void set_head(const Head& head);
   void note_behind(Head::Behind how);
+  /// As in Adopted, or 0.
+  std::uint32_t adopted() const { return adopted_ ? adopted_->line.warrant : 0; }
+  void note_adopted(std::uint32_t warrant);
   /// As LeftTurns.
   bool has_left_turn(std::uint64_t value) const;
   void leave_turn(std::uint64_t value);
@@ -165,6 +168,7 @@ class Ledger {
   Head head_;
   std::optional<Key> head_key_;
   std::optional<Keyed<LeftTurns>> left_turns_;
+  std::optional<Keyed<Adopted>> adopted_;
   std::map<RunId, Keyed<Run>> runs_;
   std::vector<BootTag> roll_;
   std::map<std::size_t, Key> roll_keys_;  ///< by first server

@@ -34,7 +34,7 @@ struct Run {
   bool is_sealed = false;
   bool is_settled = false;    ///< nothing that it acknowledged can be missing unnoticed
   bool is_accepted = false;   ///< by `ranpool pool accept`, so that what is missing of it pages no more
-  std::uint32_t warrant = 0;  ///< the ledger's, when it was recorded
+  std::uint32_t warrant = 0;  ///< its own, or the later one of a run that has gone on from its memory
   constexpr auto fields() { return std::tie(id, order, is_sealed, is_settled, is_accepted, warrant); }
   bool operator==(const Run&) const = default;
 };
@@ -101,8 +101,15 @@ struct LeftTurns {
   constexpr auto fields() { return std::tie(values); }
 };
 
+/// The ledger's warrant at its last `adopt`, which is odd. A site with no later one has another ledger's
+/// users.
+struct Adopted {
+  std::uint32_t warrant = 0;
+  constexpr auto fields() { return std::tie(warrant); }
+};
+
 /// The index is stored, so add only at the end.
-using Line = std::variant<Head, Run, RollPart, Span, LeftTurns>;
+using Line = std::variant<Head, Run, RollPart, Span, LeftTurns, Adopted>;
 
 Entry entry_of(int site, std::uint32_t key, const Line& line);
 /// Throws InputError unless the entry is as `entry_of` made it for that site.

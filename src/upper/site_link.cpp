@@ -196,6 +196,10 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   return true;
 }
 
+bool SiteLink::has_users_of_another_ledger(const PairNotice& notice) const {
+  return notice.phase != Phase::kFresh && (notice.warrant | 1) <= ledger_.adopted();
+}
+
 bool SiteLink::speaks_for_all() const {
   return alarm_.are_earlier_settled() || (has_age_ && alarm_.are_unsettled_its_forebears());
 }
@@ -228,7 +232,10 @@ void SiteLink::answer(Phase phase) {
   if (has_left || may_begin) {
     outbox_.add(Recorded{ledger_.head().base, has_left, warrantor_.is_held() ? warrantor_.number() : 0});
   } else if (!warrantor_.is_held() && !is_sealed(run())) {
-    outbox_.add(Withdrawn{is_retired_ ? kRetired : is_out() ? kRemoved : kStale});
+    outbox_.add(Withdrawn{is_retired_                            ? kRetired
+                          : is_out()                             ? kRemoved
+                          : has_users_of_another_ledger(notice_) ? kAdopted
+                                                                 : kStale});
   } else {
     return;
   }
@@ -273,7 +280,9 @@ void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
   const bool is_blank = ledger_.is_blank() && ledger_.head().behind == Head::Behind::kNo;
   // Some ledger gave it its users.
   if (ledger_.is_blank() && phase != Phase::kFresh) ledger_.note_behind(Head::Behind::kBeganEmpty);
-  if (phase != Phase::kServing && !(is_blank && phase == Phase::kFresh && !places_.has_users())) {
+  if (has_users_of_another_ledger(notice)) {
+    warrantor_.withdraw();
+  } else if (phase != Phase::kServing && !(is_blank && phase == Phase::kFresh && !places_.has_users())) {
     warrantor_.issue(phase == Phase::kWaiting && has_last_warrant);
   }
   Generation base = ledger_.head().base;

@@ -131,6 +131,7 @@ void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   head.turn = std::max(head.turn, stored.number);
   // Another ledger gave that one, to whichever host it heard.
   if (stored.warrant > head.warrant || !is_ours) head.warrant = std::max(head.warrant, stored.warrant) | 1;
+  if (!is_ours) ledger_.note_adopted(head.warrant);
   head.last_turn = stored.value;
   head.next_turn = boot_from(mix(mix(ledger_.reader(), ledger_.site()), ++drawn_));
   ledger_.set_head(head);

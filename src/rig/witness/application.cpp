@@ -121,9 +121,9 @@ class Upper final : public node::Node, private upper::Application {
       record_.late.insert(name);
       // A ledger that was restored may give a generation to a second user.
       const Storage::Stream& stream = storage_.streams[{name.user, generation_of(name.seq)}];
-      if (stream.settled && (stream.origin == 0 || stream.origin == origin) &&
+      if (stream.is_settled && (stream.origin == 0 || stream.origin == origin) &&
           !storage_.blocks.contains(name))
-        record_.after_settled_end.emplace(name, *stream.settled);
+        record_.after_settled_end.insert(name);
       keep(name, flags);
     });
   }
@@ -136,9 +136,9 @@ class Upper final : public node::Node, private upper::Application {
   }
   void end(const upper::User& user, bool is_settled, const Entry& entry, Nanos now) override {
     const RunId origin = std::get<upper::Span>(upper::line_of(static_cast<int>(entry.site), entry)).origin;
-    add(entry, now, [this, user, is_settled, origin, now] {
+    add(entry, now, [this, user, is_settled, origin] {
       Storage::Stream& stream = storage_.streams[{user.place, user.generation}];
-      if (is_settled) stream.settled = now;
+      stream.is_settled |= is_settled;
       stream.origin = origin;
       if (std::exchange(stream.has_ended, true))
         record_.breach("ended a user twice", {user.place, first_seq(user.generation)});

@@ -12,7 +12,7 @@ struct Storage {
   struct Stream {
     Seq count = 0;  ///< of the user's next block
     bool has_ended = false;
-    std::optional<Nanos> settled;
+    bool is_settled = false;
     RunId origin = 0;  ///< of the user that ended, if the pool knew it
   };
 

@@ -189,7 +189,6 @@ void Estate::adopt(NodeId upper) {
     for (auto& [site, turn] : book.turns) {
       if (!book.concerns(site, upper.index(), scenario_.settings)) continue;
       turn.adopt(upper.index(), adoptions_);
-      record_.adopted[site] = now();
     }
   });
 }

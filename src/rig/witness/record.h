@@ -55,8 +55,7 @@ struct Record {
   bool has_traffic = true;
 
   std::set<Name> late;
-  std::map<Name, Nanos> after_settled_end;  ///< with the time of that end
-  std::map<int, Nanos> adopted;  ///< by site: when it last went on from a ledger that was not the latest
+  std::set<Name> after_settled_end;
   std::set<Name> repeated;
   std::uint64_t in_doubt = 0;
   std::vector<Breach> breaches;

@@ -143,14 +143,8 @@ class Judge {
   void judge_flags() {
     if (!record_.repeated.empty() && !goes_back(NodeKind::kSite))
       record_.breach("repeated a block though no site went back", *record_.repeated.begin());
-    for (const auto& [block, ended] : record_.after_settled_end) {
-      const auto ack = record_.acked.find(block);
-      if (ack == record_.acked.end()) continue;
-      // Open bug W843: a ledger that lacks the end has had the site meanwhile, and served that user again.
-      const auto adopted = record_.adopted.find(settings_.site_of_user(block.user));
-      const bool was_given_up =
-          ack->second.at > ended && adopted != record_.adopted.end() && adopted->second > ended;
-      if (!was_given_up) record_.breach("handed over a block after a settled end", block);
+    for (const Name& block : record_.after_settled_end) {
+      if (record_.acked.contains(block)) record_.breach("handed over a block after a settled end", block);
     }
     Nanos cut = 0;
     for (const Event& event : scenario_.events)
