@@ -128,14 +128,10 @@ std::uint64_t Alarm::name_of_doubt(Slot silence) const {
   return (name & ~kChangeBits) | (changes_ & kChangeBits);
 }
 
-bool Alarm::may_serve_unheard(const Witnesses& witnesses) const {
-  if (warrantor_.have_leases_ended()) return false;
+bool Alarm::may_serve_unheard(const std::vector<NodeId>& servers) const {
   protocol::Spread unheard(context_.settings);
-  for (const NodeId server : witnesses.silent) unheard.add(server);
-  for (const NodeId server : witnesses.restarted) {
-    if (!context_.host.known_map().retired_of(server).empty()) unheard.add(server);
-  }
-  return unheard.has_two_domains();
+  for (const NodeId server : servers) unheard.add(server);
+  return unheard.has_two_domains() && !warrantor_.have_leases_ended();
 }
 
 void Alarm::accept_doubt(Slot silence) {
@@ -144,16 +140,22 @@ void Alarm::accept_doubt(Slot silence) {
   const std::uint64_t ignored = changes_ == 1 ? kChangeBits : 0;
   if ((name | ignored) != (name_of_doubt(silence) | ignored)) return;
   if (has_gone_silent(silence)) warrantor_.withdraw();
-  if (may_serve_unheard(witnesses())) {
+  const Witnesses servers = witnesses();
+  std::vector<NodeId> unheard = servers.silent;
+  std::ranges::copy_if(servers.restarted, std::back_inserter(unheard),
+                       [&](NodeId server) { return !context_.host.known_map().retired_of(server).empty(); });
+  if (may_serve_unheard(unheard)) {
     accepted_ = name;
     return;
   }
-  if (has_gone_silent(silence)) {
-    Run present = *ledger_.run(ledger_.head().present);
-    present.is_settled = true;
-    ledger_.set_run(present);
+  // The operator's word settles runs, but proves nothing of their users, however late those end.
+  const bool is_silent = has_gone_silent(silence);
+  for (Run run : ledger_.runs()) {
+    if (run.is_settled || (run.id == ledger_.head().present && run.id != 0 && !is_silent)) continue;
+    run.is_settled = true;
+    run.waived_below = places_.unused_generation();
+    ledger_.set_run(run);
   }
-  places_.unsettle_doubts();
   settle_earlier();
   page(silence);
 }
@@ -225,7 +227,7 @@ bool Alarm::judge(const Census::Answers& answers) {
   if (pages_.count(node::kMissingPage) > 0) judge_missing(answers);
   const bool has_moved =
       places_.judge(answers, !is_behind() && (are_earlier_settled_ || witnesses.are_enough()),
-                    are_earlier_settled_ || !may_serve_unheard(witnesses));
+                    are_earlier_settled_ || !may_serve_unheard(witnesses.silent));
   // One copy is enough to keep its user waiting.
   if (!are_earlier_settled_ && answers.asked >= replaced_ && !no_witnesses.has_two_domains() &&
       !places_.has_orphans())

@@ -50,8 +50,8 @@ class Alarm {
   bool has_silent_run(Slot silence) const;
   std::uint64_t name_of_doubt(Slot silence) const;
   void accept_doubt(Slot silence);
-  /// Whether hosts of two domains that were given up may still acknowledge blocks, unheard.
-  bool may_serve_unheard(const Witnesses& witnesses) const;
+  /// Whether hosts of these servers may still serve a withdrawn warrant beyond a cut.
+  bool may_serve_unheard(const std::vector<NodeId>& servers) const;
   void accept_behind(bool is_away);
   bool judge(const Census::Answers& answers);
   void judge_freed(const protocol::CopyId& copy);

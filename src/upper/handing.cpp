@@ -86,7 +86,8 @@ void Handing::name_gap(Span gap) {
 
 void Handing::end(const Span& span, bool is_settled) {
   // A block of a gap may yet turn up, and a settled end is final.
-  is_settled = is_settled && !ledger_.has_lost_before({span.user, span.first});
+  is_settled = is_settled && !ledger_.has_lost_before({span.user, span.first}) &&
+               !ledger_.is_waived(generation_of(span.first), span.origin);
   calls_.application().end({span.user, generation_of(span.first)}, is_settled, ledger_.add(span),
                            context_.now);
   context_.count(Counter::users_ended);

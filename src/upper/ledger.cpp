@@ -193,6 +193,14 @@ void Ledger::note_adopted(std::uint32_t warrant) {
   write(adopted_->key, adopted_->line);
 }
 
+bool Ledger::is_waived(Generation generation, RunId origin) const {
+  const Run* first = origin == 0 ? nullptr : run(origin);
+  return std::ranges::any_of(runs_, [&](const auto& known) {
+    const Run& one = known.second.line;
+    return generation < one.waived_below && (first == nullptr || first->order <= one.order || one.id == 0);
+  });
+}
+
 const Run* Ledger::run(RunId id) const {
   const auto found = runs_.find(id);
   return found == runs_.end() ? nullptr : &found->second.line;

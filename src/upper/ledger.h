@@ -98,6 +98,9 @@ class Ledger {
   /// Whether the user of that block has such a gap below it.
   bool has_lost_before(const protocol::BlockId& block) const;
 
+  /// Whether a run that only the operator has settled may have served that user.
+  bool is_waived(Generation generation, RunId origin) const;
+
   /// A user that has not ended.
   struct Standing {
     Seq cursor = 0;

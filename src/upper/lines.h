@@ -35,7 +35,11 @@ struct Run {
   bool is_settled = false;    ///< nothing that it acknowledged can be missing unnoticed
   bool is_accepted = false;   ///< by `ranpool pool accept`, so that what is missing of it pages no more
   std::uint32_t warrant = 0;  ///< its own, or the later one of a run that has gone on from its memory
-  constexpr auto fields() { return std::tie(id, order, is_sealed, is_settled, is_accepted, warrant); }
+  /// If only `ranpool pool accept` has settled it: a generation above all that it can have served.
+  Generation waived_below = 0;
+  constexpr auto fields() {
+    return std::tie(id, order, is_sealed, is_settled, is_accepted, warrant, waived_below);
+  }
   bool operator==(const Run&) const = default;
 };
 

@@ -273,11 +273,12 @@ void Places::on_gone(const protocol::Gone& gone) {
 }
 
 Places::Reply Places::on_stray(const protocol::CopyId& block) {
-  if (expects_strays()) strays_.named = boots_.now();
   // No mark will tell of an orphan's ACK.
   if (Stream* stream = find({block.user, generation_of(block.seq)}); stream != nullptr && stream->is_orphan())
     stream->vouch(block.run, block.seq, block.seq + 1);
-  return on_copy({.id = block});
+  const Reply reply = on_copy({.id = block});
+  if (reply == Reply::kLacking && expects_strays()) strays_.named = boots_.now();
+  return reply;
 }
 
 bool Places::expects_strays() const {
@@ -287,6 +288,13 @@ bool Places::expects_strays() const {
 void Places::on_run() {
   for (Place& its : places_) its.claim.reset();
   rivalled_.clear();
+}
+
+Generation Places::unused_generation() {
+  Generation next = 0;
+  for (UserId user = ledger_.first_user(); user < ledger_.end_user(); ++user)
+    next = std::max(next, top(user) + 1);
+  return next;
 }
 
 Generation Places::orphan_all(Generation least) {
@@ -359,7 +367,7 @@ bool Places::judge(const Census::Answers& answers, bool is_settled, bool may_end
     const auto held = answers.lowest.find(name);
     has_moved |= held != answers.lowest.end();
     stream.skip(held == answers.lowest.end() ? std::nullopt : std::optional(held->second), answers.has_all,
-                is_settled && doubt.may_settle);
+                is_settled);
     tidy(name);
   }
   return has_moved;
@@ -367,10 +375,10 @@ bool Places::judge(const Census::Answers& answers, bool is_settled, bool may_end
 
 void Places::end_settled() {
   for (auto next = doubts_.begin(); next != doubts_.end();) {
-    const auto [name, doubt] = *next++;
+    const Name name = (next++)->first;
     // Only a run that is not settled can have marked more, and the servers may hold that.
     if (name.second >= ledger_.head().base || find(name)->cursor() < find(name)->mark()) continue;
-    find(name)->skip(std::nullopt, true, doubt.may_settle);
+    find(name)->skip(std::nullopt, true, true);
     tidy(name);
   }
 }

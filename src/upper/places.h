@@ -40,12 +40,14 @@ class Places {
   void on_gone(const protocol::Gone& gone);
   Reply on_stray(const protocol::CopyId& block);
   /// The site may have the last copies of orphans' blocks. They get no gap and no end for as long as it goes
-  /// on naming strays, and some of those arrive.
+  /// on naming strays that are lacking, and some of those arrive.
   void expect_strays() { strays_ = {boots_.now(), boots_.now()}; }
   bool expects_strays() const;
 
   /// Another run is the present one, and will say which users it has.
   void on_run();
+  /// Above all that any place has had.
+  Generation unused_generation();
   /// The site has lost all of its users. Returns a generation, `least` or later, that no place has had.
   Generation orphan_all(Generation least);
   /// The present run has users of that generation on all places.
@@ -75,10 +77,6 @@ class Places {
   bool judge(const Census::Answers& answers, bool is_settled, bool may_end);
   /// The same with no answers, for the users of runs that are all settled.
   void end_settled();
-  /// The operator's word settles runs, but proves nothing of the users that wait now.
-  void unsettle_doubts() {
-    for (auto& [name, doubt] : doubts_) doubt.may_settle = false;
-  }
   /// Returns how many streams have waited long for the servers, and were not counted before.
   std::int64_t count_overdue();
 
@@ -115,7 +113,6 @@ class Places {
   struct Doubt {
     Slot since = 0;
     bool is_counted = false;
-    bool may_settle = true;
   };
   /// As Boots::now.
   struct Strays {

@@ -271,7 +271,8 @@ void SiteLink::on_start(RunId run, const RunStart& start, const PairNotice& noti
   } else if (is_new) {
     record(run, start.least, notice);
   }
-  if (start.has_strays) places_.expect_strays();
+  // One that was given up starts over again and again, and would never let its orphans end.
+  if (start.has_strays && !is_retired_ && !is_out()) places_.expect_strays();
 }
 
 void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {

@@ -134,6 +134,49 @@ TEST_F(Warrants, ARebootedSiteKeepsItsOwnThroughACrashWhileItsUpperNodeIsAway) {
   EXPECT_TRUE(gets_an_ack());
 }
 
+TEST_F(Warrants, UsersThatEndLongAfterAnAcceptEndUnsettled) {
+  stage.kill(kUpper);
+  send(2);
+  stage.kill(kSite);
+  stage.start_servers();
+  stage.start(kUpper);
+  ASSERT_TRUE(pages());
+  stage.turns[0].accept();
+  ASSERT_FALSE(pages());
+  stage.start(kUpper);
+  reboot_site();
+  stage.run_for(millis(200));
+  EXPECT_THAT(application.ends, UnorderedElementsAreArray(all_ends(0, false)));
+  application.ends.clear();
+  reboot_site();
+  stage.run_for(millis(200));
+  EXPECT_THAT(application.ends, UnorderedElementsAreArray(all_ends(1, true)));
+}
+
+TEST_F(Warrants, AnAdoptedLedgerServesNoUserThatTheLastHadEnded) {
+  const auto adopt = [&](const auto& ledgers) {
+    stage.kill(kUpper);
+    application.ledgers = ledgers;
+    stage.turns[0].adopt(kUpper.index(), stage.now());
+    stage.start(kUpper);
+    show_map(kUpper, added);
+  };
+  const auto backup = application.ledgers;
+  stage.kill(kSite);
+  remove_site();
+  const auto first = application.ledgers;
+  adopt(backup);
+  stage.start(kSite);
+  stage.run_for(millis(100));
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+  stage.kill(kUpper);
+  send(1);
+  adopt(first);
+  stage.run_for(millis(100));
+  EXPECT_THAT(late(), testing::Each(testing::Ge(first_seq(1))));
+  EXPECT_TRUE(gets_an_ack());
+}
+
 TEST_F(Warrants, AServerWhoseFolderIsRetiredIsNoWitness) {
   stage.kill(kSite);
   stage.host(kUpper).known_map().retire(kOwner, stage.host(kOwner).folder);

@@ -125,12 +125,13 @@ TEST_F(Alarm, NorIsOneThatMayHaveRestartedSinceADrainHandedItBlocks) {
 }
 
 TEST_F(Alarm, AnHeirThatIsRemovedUnheardCountsAsLost) {
-  drain(2);
   servers[2].is_up = false;
-  say(protocol::Seal{upper_boot});
-  begin(kSecondRun, Phase::kWaiting);
-  begin(kSecondRun);
+  restart_upper();
+  remove(2);
+  begin(run);
+  pass(millis(20));
   reports = false;
+  add(2);
   remove(2);
   restart({1});
   pass(kLongEnoughToPage);
