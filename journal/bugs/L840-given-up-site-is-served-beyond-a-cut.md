@@ -1,6 +1,6 @@
 # L840: a site that was given up gets ACKs from two servers beyond a cut
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that checked [the proofs](../what-no-pool-can-tell.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** A warrant never expires. The second assumption of the guarantees excuses that.
 
-**Fix.** None was tried, for lack of time. A lease from the store or the upper node would end it, and would stop a site that has neither.
+**Fix.** [A lease](../leases.md) of 900 ms, which either the site's upper node or the store renews. Orphans' ends wait it out while servers of two domains are silent. An accepted page does so while two domains are silent or replaced. Old hosts that still hear an old upper node are left to W415.
 
-**Test.** `faults.removed_site_runs_on_with_two_removed_servers`, which is marked.
+**Test.** `faults.removed_site_runs_on_with_two_removed_servers` and `custody.Leases.*`.

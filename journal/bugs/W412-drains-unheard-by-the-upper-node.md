@@ -1,6 +1,6 @@
 # W412: servers that are retired while a site and its upper node are off page for no loss
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that checked its own record on real processes, as [W46](W46-drains-while-the-upper-node-is-away.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** A drain counts only for the boot that drained, and only the server's own word to the upper node names that ([L409](L409-later-drain-hides-a-loss.md)).
 
-**Fix.** None, for lack of time. The map could keep the boot and the time of each drain.
+**Fix.** The server's report to the map names the boot that drained, and [its heirs](L1000-heir-of-a-drain-hides-a-loss.md). An upper node that has not heard the server takes that for its word. A map without it opens as before.
 
-**Test.** `faults.two_servers_are_retired_unheard_and_nothing_pages`, which is marked as open.
+**Test.** `faults.two_servers_are_retired_unheard_and_nothing_pages`. If the two crash before they drain, it still pages: `faults.two_servers_crash_and_are_retired_while_a_site_and_its_upper_node_are_off`.

@@ -1,6 +1,6 @@
 # W847: the blocks in a site's old state come out of order
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that checked [the replaced tests](../replaced-tests.md).
 
@@ -8,6 +8,10 @@
 
 **Cause.** Since [L406](L406-old-state-serves-at-once.md), such a site loses its users. By reading, the upper node ends them without waiting for its third copies.
 
-**Fix.** None was tried, for lack of time. The ends could wait until the site has handed those over. L406's fix stays, since the gap that it names matters more.
+**Fix.** A run says at its start that it has strays, or blocks that will become strays. Orphans then get no gap and no end while the site goes on naming strays that the upper node lacks. A stray also vouches for its own ACK, so its block is not in doubt. The wait ends 100 ms after the last such stray, or after 500 ms in which none arrived.
 
-**Test.** `faults.blocks_of_an_old_state_come_in_order`, which is marked.
+**Tried.** Waiting for a replaced site's strays too. Such a site starts over every 100 ms, so its orphans never ended. The search showed that in 13 schedules.
+
+**Test.** `faults.blocks_of_an_old_state_come_in_order`. Its neighbours again allow no late block.
+
+**Cost.** The orphans of such a site end up to 350 ms later.

@@ -369,16 +369,39 @@ TEST(Search, SwampedServersServeEverySite) {
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
 
-TEST(Search, ASettledEndIsFinalThoughReplacedNodesServeEachOther) {
+/// The first failure of that schedule, from its own seed plus `first` on.
+std::optional<Failure> first_failure(const std::string& file, int first, int seeds) {
   Coverage coverage;
-  Scenario scenario = load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/replaced-side-serves-on.yaml", {});
+  Scenario scenario = load_scenario(RANPOOL_SOURCE_DIR "/tests/search/" + file, {});
+  scenario.seed += first;
   std::optional<Failure> failure;
-  for (int left = 200; left > 0 && !failure; --left, ++scenario.seed) failure = judge(scenario, coverage);
+  for (int left = seeds; left > 0 && !failure; --left, ++scenario.seed) failure = judge(scenario, coverage);
+  return failure;
+}
+
+/// The mark covers that symptom alone.
+void expect_open_bug(const char* id, const std::string& file, const std::string& symptom) {
+  const std::optional<Failure> failure = first_failure("open/" + file, 0, 48);
   if (failure) {
-    EXPECT_EQ(failure->headline, "handed over a block after a settled end");
+    EXPECT_EQ(failure->headline, symptom);
   }
-  const test::OpenBug open_bug("W415");
+  const test::OpenBug open_bug(id);
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
+}
+
+constexpr int kSeedsOfATest = 20;
+class ReplacedNodesServeEachOther : public testing::TestWithParam<int> {};
+
+TEST_P(ReplacedNodesServeEachOther, AndASettledEndIsFinal) {
+  const std::optional<Failure> failure =
+      first_failure("replaced-side-serves-on.yaml", GetParam(), kSeedsOfATest);
+  EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplacedNodesServeEachOther, testing::Range(0, 200, kSeedsOfATest));
+
+TEST(Search, ASettledEndIsFinalThoughEachServerHasTwoHosts) {
+  expect_open_bug("W415", "two-hosts-of-each-server.yaml", "handed over a block after a settled end");
 }
 
 TEST(Search, ARepairThatIsStuckIsStillReported) {
