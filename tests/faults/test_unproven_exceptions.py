@@ -15,7 +15,6 @@ def expect_no_silent_loss(pool: Pool) -> None:
 
 
 class UnprovenExceptions(FaultTest):
-    @open_bug("L840")
     def test_removed_site_runs_on_with_two_removed_servers(self) -> None:
         pool = self.serving(Pool(servers=4, sites=2, etcd=True))
         side = [pool.site, *pool.servers[:2]]
