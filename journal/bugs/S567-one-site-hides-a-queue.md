@@ -8,6 +8,8 @@
 
 **Cause.** `LinkGovernor` goes by the quickest round trip of each slot, and sites report half of each.
 
-**What a fix needs.** A median over sites, across a server's shards, and the same for the bytes that the link delivered. It was not built. The quickest trip is what keeps one stalled site from braking all, and each of the governor's constants rests on it.
+**Fix, in part.** A server's sites form three groups. One whose trips were over 125 us quicker than both others' in three of the last seven slots is left out. So one of three or more sites can hide a longer queue only for three slots at a time. It is open for a server that owns one or two sites. Two that differ look the same to it whether one lies or the other is stalled, so it needs other servers' word.
 
-**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt`, which is marked.
+**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt`. `IsNotHiddenByOneOfAServersTwoSites` is marked.
+
+**Tried.** The median of the three groups in every slot. Behind a queue plans come in bunches, so many slots had no median, and `sim-server-link-falls-on-time` had 92 late slots where 90 are allowed. With each group's last trip carried on, that passed, and one seed of `sim.LinkFall` still had three further late slots.

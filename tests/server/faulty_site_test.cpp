@@ -66,9 +66,9 @@ TEST_F(SmallPool, ABlockThatNoUpperNodeWouldConfirmIsNotHeld) {
 }
 
 /// Server-0 owns sites 0, 3 and 6. Those for which `is_slow` holds report a long queue on the link.
-std::int64_t refusals_behind_a_queue(const std::function<bool(NodeId)>& is_slow) {
+std::int64_t refusals_behind_a_queue(const std::function<bool(NodeId)>& is_slow, int sites = 9) {
   protocol::Settings settings = fake::small_pool();
-  settings.sites = 9;
+  settings.sites = sites;
   fake::Stage stage(settings);
   stage.logging = false;
   stage.start_all();
@@ -85,8 +85,18 @@ std::int64_t refusals_behind_a_queue(const std::function<bool(NodeId)>& is_slow)
 
 TEST(LinkQueue, IsNotHiddenByOneSiteThatDeniesIt) {
   ASSERT_GT(refusals_behind_a_queue([](NodeId /*site*/) { return true; }), 0);
-  const test::OpenBug bug("S567");
   EXPECT_GT(refusals_behind_a_queue([](NodeId site) { return site != NodeId::site(3); }), 0);
+}
+
+TEST(LinkQueue, IsNotInventedByOneSite) {
+  for (const int sites : {6, 9})
+    EXPECT_EQ(refusals_behind_a_queue([](NodeId site) { return site == NodeId::site(3); }, sites), 0);
+}
+
+TEST(LinkQueue, IsNotHiddenByOneOfAServersTwoSites) {
+  ASSERT_GT(refusals_behind_a_queue([](NodeId /*site*/) { return true; }, 6), 0);
+  const test::OpenBug bug("S567");
+  EXPECT_GT(refusals_behind_a_queue([](NodeId site) { return site != NodeId::site(3); }, 6), 0);
 }
 
 class SharedMemory : public testing::Test {

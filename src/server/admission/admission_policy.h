@@ -37,7 +37,7 @@ class AdmissionPolicy {
   /// A slot has this much more decoding queued, or less.
   virtual void on_queued(int /*lane*/, Slot /*slot*/, Nanos /*work*/) {}
   /// To a site and back.
-  virtual void on_round_trip(Nanos /*now*/, Nanos /*trip*/) {}
+  virtual void on_round_trip(int /*site*/, Nanos /*now*/, Nanos /*trip*/) {}
   /// A datagram has crossed the link from this site, whichever servers it uses.
   virtual void on_arrival(int /*site*/, Nanos /*arrived*/, std::size_t /*bytes*/) {}
   /// One has come from an upper node.

@@ -5,6 +5,7 @@
 #include "cores/books.h"
 #include "protocol/sample_windows.h"
 #include "protocol/timing.h"
+#include "server/admission/round_trips.h"
 
 /// All that a host's shards share of admission. It is only counters: each shard decides for its own sites,
 /// and learns for itself from the same sums.
@@ -40,10 +41,9 @@ struct alignas(64) PortPage {
 
 /// What the link was seen to do in one slot.
 struct alignas(64) PathPage {
-  SlotCounter promptness;  ///< SlotCounter::kMost, less the quickest round trip to a site
-  SlotCounter arrived;     ///< bytes that crossed to this host
-  SlotCounter delivered;   ///< the same to the whole pool, a slot earlier
-  SlotCounter refusals;    ///< 1 if this host refused anything for want of link
+  SlotCounter arrived;    ///< bytes that crossed to this host
+  SlotCounter delivered;  ///< the same to the whole pool, a slot earlier
+  SlotCounter refusals;   ///< 1 if this host refused anything for want of link
 };
 
 struct HostBooks {
@@ -54,6 +54,7 @@ struct HostBooks {
         link{SlotRing<LinkPage>(slots), SlotRing<LinkPage>(slots)},
         port(slots),
         path(slots),
+        trips(slots),
         window(slots),
         windows(settings) {}
 
@@ -69,6 +70,7 @@ struct HostBooks {
   std::array<SlotRing<LinkPage>, 2> link;  ///< by direction
   SlotRing<PortPage> port;
   SlotRing<PathPage> path;
+  RoundTrips trips;
   SlotRing<WindowPage> window;
   protocol::SampleWindows windows;
   alignas(64) std::atomic<protocol::Stretch> stretch =

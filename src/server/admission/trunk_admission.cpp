@@ -1,5 +1,6 @@
 #include "server/admission/trunk_admission.h"
 
+#include "base/random.h"
 #include "protocol/block_limit.h"
 
 namespace ranpool::server {
@@ -68,6 +69,7 @@ void TrunkAdmission::grow(const AdmissionSetup& setup) {
 
 void TrunkAdmission::find_home_sites(const AdmissionSetup& setup) {
   heard_.resize(settings_.sites);
+  while (groups_.size() < heard_.size()) groups_.push_back(mix(0, groups_.size()) % RoundTrips::kGroups);
   home_sites_.clear();
   for (int site = 0; site < settings_.sites; ++site) {
     if (settings_.shard_of_site(site) == setup.shard && setup.placement.pair(site).owner == setup.self)
@@ -98,13 +100,8 @@ TrunkAdmission::Queue& TrunkAdmission::open(Direction direction, Slot slot) {
   return queue;
 }
 
-Nanos TrunkAdmission::quickest_trip(Slot slot) const {
-  const std::int64_t promptness = path_[slot].promptness.get(slot);
-  return promptness == 0 ? kNever : SlotCounter::kMost - promptness;
-}
-
-void TrunkAdmission::on_round_trip(Nanos now, Nanos trip) {
-  path_[slot_at(now)].promptness.raise(slot_at(now), SlotCounter::kMost - trip);
+void TrunkAdmission::on_round_trip(int site, Nanos now, Nanos trip) {
+  books_.trips.note(slot_at(now), site, groups_[site], trip);
 }
 
 // Both servers of a pair get what a site sends.
@@ -116,7 +113,7 @@ void TrunkAdmission::on_arrival(int site, Nanos arrived, std::size_t bytes) {
 
 // One quick trip shows that a queue has gone, without waiting for the slot's end.
 std::int64_t TrunkAdmission::guarantee(Slot slot) const {
-  const double open = governor_.is_measuring() ? governor_.open_share(quickest_trip(slot)) : 1;
+  const double open = governor_.is_measuring() ? governor_.open_share(books_.trips.quickest(slot)) : 1;
   return static_cast<std::int64_t>(open * governor_.bytes_per_slot() / settings_.sites);
 }
 
@@ -125,8 +122,9 @@ bool TrunkAdmission::tick(Nanos now, const cores::Measurements& measured) {
   // After a start or a stall, sites have had no time to be heard.
   if (slot - std::exchange(ticked_, slot) > timing_.open_slots) listening_since_ = slot;
   const PathPage& last = path_[slot - 1];
-  const bool cut = governor_.tick(quickest_trip(slot - 1), static_cast<double>(last.delivered.get(slot - 1)),
-                                  last.refusals.get(slot - 1) > 0);
+  const bool cut =
+      governor_.tick(books_.trips.quickest(slot - 1), static_cast<double>(last.delivered.get(slot - 1)),
+                     last.refusals.get(slot - 1) > 0);
   const double link = governor_.bytes_per_slot();
   const auto largest = static_cast<double>(protocol::uplink_bytes(settings_, settings_.prbs, phy::kMaxMcs));
   stretcher_.tick(measured.latest_result);

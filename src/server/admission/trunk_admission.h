@@ -23,7 +23,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   double scale() const override { return cores_.meter().scale(); }
   Nanos largest_block() const override { return cores_.lane(0).largest_block(); }
   void on_queued(int lane, Slot slot, Nanos work) override { cores_.on_queued(lane, slot, work); }
-  void on_round_trip(Nanos now, Nanos trip) override;
+  void on_round_trip(int site, Nanos now, Nanos trip) override;
   void on_arrival(int site, Nanos arrived, std::size_t bytes) override;
   void on_handed_in(Nanos arrived, std::size_t bytes) override {
     cores_.on_handed_in(slot_at(arrived), static_cast<std::int64_t>(bytes));
@@ -66,7 +66,6 @@ class TrunkAdmission final : public AdmissionPolicy {
   Way& way_of(Direction direction) { return ways_[static_cast<std::size_t>(direction)]; }
   const Way& way_of(Direction direction) const { return ways_[static_cast<std::size_t>(direction)]; }
   Queue& open(Direction direction, Slot slot);
-  Nanos quickest_trip(Slot slot) const;
   std::int64_t guarantee(Slot slot) const;
   std::int64_t standbys_part() const;
   void serve(Direction direction, Queue& queue, Nanos now);
@@ -87,8 +86,9 @@ class TrunkAdmission final : public AdmissionPolicy {
   LinkGovernor governor_;
   Stretcher stretcher_{settings_, books_};
   std::array<Way, 2> ways_;
-  std::vector<int> home_sites_;  ///< the shard's that have this server first in their list
-  std::vector<Slot> heard_;      ///< by site
+  std::vector<int> home_sites_;            ///< the shard's that have this server first in their list
+  std::vector<Slot> heard_;                ///< by site
+  std::vector<RoundTrips::Group> groups_;  ///< by site
   Slot ticked_ = slot_at(kLongAgo);
   Slot listening_since_ = 0;
   bool is_early_ = false;  ///< more plans are due for the uplink slot that is being served

@@ -140,8 +140,9 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   if (header.pair.owner == context.self && datagram.arrival_doubt <= kUsualDoubt &&
       header.slot > site.planned && header.delay_from_owner != PlanHeader::kNoDelay)
     parts_.admission.policy().on_round_trip(
-        context.now, header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
-                         2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
+        site.index, context.now,
+        header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
+            2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
   const bool is_only_kept = !is_in_window(header.slot, context.now);
   if (is_only_kept && (!is_in_window(header.slot, datagram.arrived) || header.slot < site.planned))
     return nullptr;
