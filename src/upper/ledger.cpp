@@ -137,6 +137,7 @@ void Ledger::erase_lowest(SpansOfPlace& its) {
   std::partial_sort(lowest.begin(), lowest.begin() + static_cast<std::ptrdiff_t>(count), lowest.end());
   lowest.resize(count);
   const std::pair last = lowest.back();
+  if (fold_digests(its, last.first)) return;
   const auto is_erased = [&](const Keyed<Span>& span) { return std::pair(span.line.next, span.key) <= last; };
   std::erase_if(its.ranges, is_erased);
   std::erase_if(its.digests, [&](const auto& digest) { return is_erased(digest.second); });
@@ -145,11 +146,53 @@ void Ledger::erase_lowest(SpansOfPlace& its) {
   its.floor = std::max(its.floor, last.first);
   write_floor(its, *its.floor_key);
   for (const auto& [next, key] : lowest) {
-    if (key == its.floor_key) continue;
-    calls_.add();
-    calls_.application().note({static_cast<std::uint32_t>(site_), key}, context_.now);
-    free_keys_.push_back(key);
+    if (key != its.floor_key) free_key(key);
   }
+}
+
+// A whole backlog may come in doubt. Without its digests, the ledger still lists each of its copies.
+bool Ledger::fold_digests(SpansOfPlace& its, Seq most) {
+  const auto continues = [most](const Span& span, const Span& last) {
+    return span.kind == Kind::kDigest && span.next <= most && span.run == last.run &&
+           span.origin == last.origin && (last.kind == Kind::kDigest || last.kind == Kind::kTaken);
+  };
+  const auto next_of = [&](const Span& last) {
+    const auto [first, end] = its.digests.equal_range(last.next);
+    const auto found =
+        std::find_if(first, end, [&](const auto& one) { return continues(one.second.line, last); });
+    return found == end ? its.digests.end() : found;
+  };
+  const auto is_continued = [&](const Keyed<Span>& span) { return next_of(span.line) != its.digests.end(); };
+  auto range = std::ranges::find_if(its.ranges, is_continued);
+  if (range == its.ranges.end()) {
+    const auto first =
+        std::ranges::find_if(its.digests, [&](const auto& one) { return is_continued(one.second); });
+    if (first == its.digests.end()) return false;
+    range = its.ranges.insert(its.ranges.begin(), its.digests.extract(first).mapped());
+  }
+  range->line.kind = Kind::kTaken;
+  range->line.digest = 0;
+  std::vector<Key> folded;
+  while (is_continued(*range)) {
+    const auto [span, key] = its.digests.extract(next_of(range->line)).mapped();
+    range->line.next = span.next;
+    folded.push_back(key);
+    // Each copy is synced with its own call, as it would have been.
+    if (synced_[key].next == span.next) {
+      synced_[range->key] = {synced_[range->key].began, span.next, synced_[key].call};
+    } else {
+      std::ranges::lower_bound(unsynced_, synced_[key].began, {}, &Unsynced::call)->key = range->key;
+    }
+  }
+  write(range->key, range->line);
+  for (const Key key : folded) free_key(key);
+  return true;
+}
+
+void Ledger::free_key(Key key) {
+  calls_.add();
+  calls_.application().note({static_cast<std::uint32_t>(site_), key}, context_.now);
+  free_keys_.push_back(key);
 }
 
 void Ledger::write_floor(const SpansOfPlace& its, Key key) {

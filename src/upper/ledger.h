@@ -156,6 +156,9 @@ class Ledger {
   Key take_key();
   void make_room();
   void erase_lowest(SpansOfPlace& its);
+  /// Joins the digests that end at `most` or below to the span that they continue. Returns whether any did.
+  bool fold_digests(SpansOfPlace& its, Seq most);
+  void free_key(Key key);
   void write_floor(const SpansOfPlace& its, Key key);
   void write(Key key, const Line& line);
   /// Calls `visit(keyed span)` for each that reaches into the numbers from `first` up to `next`.
