@@ -47,6 +47,11 @@ Nanos Scheduler::due(int part, bool at_home) const {
   return at_home || due == kNever ? due : due + (is_shard(part) ? kShardPatience : kHeartbeatPatience);
 }
 
+int Scheduler::still_since(Nanos time) const {
+  return static_cast<int>(
+      std::ranges::count_if(parts_, [&](const Part& part) { return part.started.load(kRelaxed) < time; }));
+}
+
 bool Scheduler::claim(int part, bool at_home, Nanos now) {
   Part& claimed = parts_[part];
   if (now < due(part, at_home) || claimed.due.exchange(kNever, std::memory_order_acquire) == kNever)

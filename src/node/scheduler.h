@@ -74,6 +74,8 @@ class Scheduler {
   bool is_hurried(int part) const { return parts_[part].hurried.load(std::memory_order_relaxed); }
   /// From when its home core, or another, would start a round. kNever during one.
   Nanos due(int part, bool at_home) const;
+  /// How many parts have begun no round since then.
+  int still_since(Nanos time) const;
   /// A part whose rounds never call Readers::note_round gets no reads.
   Readers& readers(int part) { return parts_[part].readers; }
 

@@ -41,6 +41,9 @@ Health::Health(std::vector<Watched> nodes, double time_scale)
 void Health::look(Nanos last_act) {
   const bool is_still = std::exchange(last_act_, last_act) == last_act && last_act != kLongAgo;
   still_looks_ = is_still ? still_looks_ + 1 : 0;
+  partly_still_looks_ = nodes_.front().counters->get(Counter::stuck_parts) != 0 && last_act != kLongAgo
+                            ? partly_still_looks_ + 1
+                            : 0;
 }
 
 void Health::listen(std::span<const live::Senders::Heard> heard) {
@@ -54,8 +57,11 @@ void Health::listen(std::span<const live::Senders::Heard> heard) {
 }
 
 std::string Health::why_unhealthy() const {
-  const int looks = still_looks_;
-  return looks < patience_ ? "" : line(nodes_.front(), fmt::format("it has been stuck for {} s", looks));
+  if (const int looks = still_looks_; looks >= patience_)
+    return line(nodes_.front(), fmt::format("it has been stuck for {} s", looks));
+  const int looks = partly_still_looks_;
+  return looks < patience_ ? ""
+                           : line(nodes_.front(), fmt::format("a part of it has been stuck for {} s", looks));
 }
 
 std::string Health::why_unready() const {

@@ -41,6 +41,7 @@ class Health {
   std::int64_t sent_before_;
   Nanos last_act_ = kLongAgo;
   std::atomic<int> still_looks_ = 0;
+  std::atomic<int> partly_still_looks_ = 0;
   std::vector<Nanos> servers_sent_;
   std::atomic<int> serverless_looks_ = 0;
   std::atomic<bool> is_stopping_ = false;

@@ -157,13 +157,24 @@ struct Presence {
   bool has_partner = false;  ///< it can reach another server, and so can acknowledge
   bool caught_up = false;    ///< it has the site's soft state, and so may own the site
   bool leaving = false;      ///< it is draining, and should be named only if there is no other
-  std::uint8_t misses = 0;   ///< whom it is cut off from
-  constexpr auto fields() { return std::tie(heard, has_partner, caught_up, leaving, misses); }
+  std::uint8_t signs = 0;    ///< what else it knows of itself
+  constexpr auto fields() { return std::tie(heard, has_partner, caught_up, leaving, signs); }
 
-  static constexpr std::uint8_t kUpper = 1;    ///< the site's upper node, so that it can free nothing
-  static constexpr std::uint8_t kPartner = 2;  ///< the other server that the plan or probe named
-  constexpr bool misses_upper() const { return (misses & kUpper) != 0; }
-  constexpr bool misses_partner() const { return (misses & kPartner) != 0; }
+  static constexpr std::uint8_t kUpper =
+      1;  ///< it is cut off from the site's upper node, and can free nothing
+  static constexpr std::uint8_t kPartner = 2;       ///< or from the other server that the plan or probe named
+  static constexpr std::uint8_t kLosesPackets = 4;  ///< to or from most other servers, which lose few
+  static constexpr std::uint8_t kStalls = 8;        ///< much of the time, and most others do not
+  /// It wants to be let go, and has no soft state of the site that its partner may lack.
+  static constexpr std::uint8_t kHasHandedOn = 16;
+  /// The bits from here up have its load, if the pool has more servers than sites: a weight for each site.
+  static constexpr int kLoadShift = 5;
+  static constexpr int weight(bool is_owner) { return is_owner ? 2 : 1; }
+
+  constexpr bool shows(std::uint8_t sign) const { return (signs & sign) != 0; }
+  constexpr bool misses_upper() const { return shows(kUpper); }
+  constexpr bool misses_partner() const { return shows(kPartner); }
+  constexpr int load() const { return signs >> kLoadShift; }
 };
 
 /// Server. A block is admitted by a C-plane message instead.
@@ -195,7 +206,13 @@ struct Hello {
   bool more_follow = false;   ///< the next comes within a heartbeat
   bool wants_own = false;     ///< the batches of the receiver's shards are not to stand in for its heartbeats
   std::uint64_t stalled = 0;  ///< a bit for each of the sender's shards that has missed its turn
-  constexpr auto fields() { return std::tie(hears_you, more_follow, wants_own, stalled); }
+  std::uint8_t number = 0;    ///< counts those to the receiver
+  std::uint8_t lost = 0;      ///< of the receiver's last 128
+  std::uint8_t usually_lost = 0;  ///< the same, both ways, on the sender's best link to a third server
+  bool stalls = false;            ///< the sender's whole host has lately
+  constexpr auto fields() {
+    return std::tie(hears_you, more_follow, wants_own, stalled, number, lost, usually_lost, stalls);
+  }
   bool operator==(const Hello&) const = default;
 };
 

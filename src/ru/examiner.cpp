@@ -71,6 +71,20 @@ void Examiner::on_cover() {
 
 void Examiner::on_overload() { overloaded_until_ = age_ + kOverloadLasts; }
 
+void Examiner::on_presence(NodeId server, const protocol::Presence& presence) {
+  using protocol::Presence;
+  if (!presence.shows(Presence::kLosesPackets | Presence::kStalls)) return;
+  if (!is_sick(server)) {
+    avoid(server, false,
+          presence.shows(Presence::kStalls) ? "it says that its host stalls"
+                                            : "it says that it loses packets to or from other servers");
+  }
+  Nanos& retrial = records_[server.index()].retrial;
+  if (retrial > age_ + kShortestRest / 2) return;
+  retrial = age_ + kShortestRest;
+  publish();
+}
+
 void Examiner::seat(NodeId server) {
   if (seats_.size() < kSeats && (!roll_.exists() || roll_.has(server)) &&
       std::ranges::find(seats_, server, &Seat::server) == seats_.end())

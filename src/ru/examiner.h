@@ -35,6 +35,8 @@ class Examiner {
   void on_full_link() { clean_exams_ = 0; }
   /// An attempt had no verdict by its deadline. Overload does not cause that, and one is enough.
   void on_miss() { has_cause_ = true; }
+  /// A server that calls itself sick needs no exam, and gets no retrial while it does.
+  void on_presence(NodeId server, const protocol::Presence& presence);
   /// Once a slot. Starts an exam if one is due.
   void on_plan(protocol::Pair pair);
   void on_answer(const node::Datagram& datagram, const protocol::ExamPing& ping);

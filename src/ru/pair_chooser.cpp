@@ -20,15 +20,18 @@ constexpr Slot kLongestRest = slot_at(millis(4000));
 constexpr Slot kShortestRest = slot_at(millis(25));
 // A member asks its partner for the soft state that it lacks. If that lacks it too, it never catches up.
 constexpr int kMostPlansBehind = static_cast<int>(slot_at(millis(50)));
+// Crowded sites take turns, so that two seldom take one server at once. A turn lasts until a move shows.
+constexpr Slot kTurnSlots = 4;
+constexpr std::uint64_t kTurns = 3;
 
 PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner)
     : context_(context),
       roll_(roll),
       examiner_(examiner),
+      placed_(protocol::Placement(context.settings).ranking(context.self.index())),
       overdue_(static_cast<int>(4 + 2 * context.settings.fibre_delay / kSlotTime)),
       gone_(2 * overdue_) {
-  const protocol::Placement placement(context.settings);
-  for (const NodeId id : placement.ranking(context.self.index())) candidates_.push_back({.id = id});
+  for (const NodeId id : placed_) candidates_.push_back({.id = id});
   for (std::size_t rank = kFirstFew; rank < candidates_.size(); ++rank) candidates_[rank].unanswered = gone_;
   // The first two get the benefit of the doubt, and the rest must be heard first.
   candidates_[owner_].last.has_partner = true;
@@ -36,11 +39,16 @@ PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll, Exami
 }
 
 void PairChooser::grow(const protocol::Placement& placement) {
+  placed_ = placement.ranking(context_.self.index());
+  rerank(placed_);
+}
+
+void PairChooser::rerank(std::span<const NodeId> ranking) {
   const protocol::Pair present = pair();
   std::vector<Candidate> by_server(context_.settings.servers, {.id = {}, .unanswered = gone_});
   for (const Candidate& known : candidates_) by_server[known.id.index()] = known;
   candidates_.clear();
-  for (const NodeId id : placement.ranking(context_.self.index())) {
+  for (const NodeId id : ranking) {
     if (id == present.owner) owner_ = candidates_.size();
     if (id == present.standby) standby_ = candidates_.size();
     candidates_.emplace_back(by_server[id.index()]).id = id;
@@ -63,6 +71,7 @@ void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Pr
   if (pair().has(candidate->id) && candidate->on_trial_since == slot_at(kNever) && gap > kEchoSlots &&
       gap < gone_)
     examiner_.on_bad_result();
+  examiner_.on_presence(candidate->id, presence);
   candidate->last = presence;
   candidate->unanswered = 0;
   // Members get no probes.
@@ -74,6 +83,11 @@ void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Pr
 
 void PairChooser::note_soft_state() {
   soft_state_until_ = slot_ + slot_at(context_.settings.deadline + context_.settings.soft_state_lasts);
+  // The attempt may have been planned before a member joined.
+  for (const std::size_t rank : {owner_, standby_}) {
+    Candidate& member = candidates_[rank];
+    if (slot_ < member.joined + context_.timing.open_slots) member.lacks_until = soft_state_until_;
+  }
 }
 
 void PairChooser::on_miss() {
@@ -126,8 +140,10 @@ bool PairChooser::has_caught_up(std::size_t rank) const {
 
 bool PairChooser::needs_standby() const {
   return slot_ < candidates_[owner_].lacks_until &&
-         candidates_[standby_].lacks_until < candidates_[owner_].lacks_until && is_fit(standby_) &&
-         standing(standby_) <= Standing::kFailing;
+         candidates_[standby_].joined < candidates_[owner_].joined && is_fit(standby_) &&
+         (standing(standby_) <= Standing::kFailing ||
+          (standing(standby_) == Standing::kLeaving &&
+           !candidates_[standby_].last.shows(protocol::Presence::kHasHandedOn)));
 }
 
 // A new standby may never have met the owner, and is given the time to.
@@ -168,6 +184,7 @@ void PairChooser::note_change(protocol::Pair before) {
     const bool was_on_trial = std::exchange(candidate.on_trial_since, slot_at(kNever)) != slot_at(kNever);
     if (pair().has(candidate.id)) {
       candidate.plans_behind = 0;
+      candidate.joined = slot_;
       candidate.lacks_until = soft_state_until_;
       if (candidate.unanswered < overdue_) candidate.on_trial_since = slot_;
       if (candidate.fell_silent) examiner_.on_bad_result();
@@ -203,6 +220,33 @@ std::size_t PairChooser::best_beside(std::size_t taken, std::size_t otherwise) c
     if (!best || standing(rank) < standing(*best)) best = rank;
   }
   return best.value_or(otherwise);
+}
+
+bool PairChooser::leave_crowd() {
+  const bool is_at_home = std::max(owner_, standby_) == 1;
+  if (is_at_home && std::exchange(left_crowd_, slot_at(kLongAgo)) != slot_at(kLongAgo)) rerank(placed_);
+  if (is_at_home || slot_ > refused_ + kShortestRest) return false;
+  const bool may_move =
+      slot_ >= left_crowd_ + kShortestRest && mix(context_.self.raw(), slot_ / kTurnSlots) % kTurns == 0;
+  bool is_crowded = false;
+  for (std::size_t* member : {&owner_, &standby_}) {
+    int others = candidates_[*member].last.load() - protocol::Presence::weight(member == &owner_);
+    if (*member == 0 || others <= 0 || !is_fit(*member) || !is_good(*member)) continue;
+    is_crowded = true;
+    std::size_t best = *member;
+    for (std::size_t rank = *member + 1; may_move && rank < candidates_.size(); ++rank) {
+      const int load = candidates_[rank].last.load();
+      if (load < others && !pair().has(candidates_[rank].id) && is_fit(rank) && is_good(rank) &&
+          is_apart(rank, member == &owner_ ? standby_ : owner_))
+        std::tie(best, others) = std::pair(rank, load);
+    }
+    if (best == *member) continue;
+    std::swap(candidates_[*member], candidates_[best]);
+    *member = best;
+    left_crowd_ = slot_;
+    break;
+  }
+  return is_crowded;
 }
 
 // One server at a time, and only while the one that stays has all of the soft state.
@@ -265,6 +309,7 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
   slot_ = slot;
   watch_pair();
   const bool seeks_upper = compare_hearing();
+  const bool seeks_room = leave_crowd();
   if (slot >= settled_from_) choose();
   if (pair() != before) {
     note_change(before);
@@ -279,7 +324,8 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
                           .hears_standby = candidates_[standby_].unanswered < overdue_,
                           .delay_from_owner = static_cast<std::int32_t>(delay_from_owner_)};
   const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) ||
-                         !is_fit(standby_) || !is_good(owner_) || !is_good(standby_) || seeks_upper;
+                         !is_fit(standby_) || !is_good(owner_) || !is_good(standby_) || seeks_upper ||
+                         seeks_room;
   for (Candidate& candidate : candidates_) candidate.unanswered = std::min(candidate.unanswered + 1, gone_);
   if ((slot + context_.self.index()) % kEchoSlots != 0) return header;
   const std::size_t first_few = std::min(kFirstFew, candidates_.size());

@@ -13,6 +13,10 @@ namespace ranpool::ru {
 ///
 /// A server that answers is also judged by its work: it is passed over while it is sick, gets no plans,
 /// decodes nothing, alone misses the upper node, or is cut off from the owner.
+///
+/// A site that has lost one of its first two may be *crowded*: it is refused for cores, and a member of its
+/// pair has other sites. It then ranks a server with less load in that one's place, until the first two are
+/// back.
 class PairChooser {
  public:
   PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner);
@@ -25,6 +29,7 @@ class PairChooser {
   void on_decoding(NodeId server, bool passed);
   /// An attempt had no verdict by its deadline.
   void on_miss();
+  void on_refusal_for_cores() { refused_ = slot_; }
   /// Settles the pair for a new plan, and probes the servers that might join it.
   protocol::PlanHeader start_plan(Slot slot, protocol::Outbox& outbox);
   /// Before `start_plan`. A server with no partner acknowledges nothing, but can decode kept samples again,
@@ -40,8 +45,9 @@ class PairChooser {
     int plans_cut_off = 0;  ///< in a row, while it missed the upper node and another did not
     int failures = 0;       ///< of its decoder, less a few for each pass
     Slot failing_until = slot_at(kLongAgo);
-    int plans_behind = 0;                   ///< in a row, while it was a member and had not caught up
-    Slot lacks_until = slot_at(kLongAgo);   ///< soft state from before it joined, which no plan need name
+    int plans_behind = 0;                  ///< in a row, while it was a member and had not caught up
+    Slot lacks_until = slot_at(kLongAgo);  ///< soft state from before it joined, which no plan need name
+    Slot joined = slot_at(kLongAgo);
     Slot on_trial_since = slot_at(kNever);  ///< it was taken for a probe's answer, and has echoed no plan yet
     bool fell_silent = false;               ///< that is why it last left the pair
     Slot backoff = 0;
@@ -67,6 +73,9 @@ class PairChooser {
   void watch_pair();
   bool is_cut_from_owner(std::size_t rank) const;
   void note_change(protocol::Pair before);
+  void rerank(std::span<const NodeId> ranking);
+  /// Returns whether to look for a server with less load.
+  bool leave_crowd();
   void move_off();
   void take_lone_owner();
   void choose();
@@ -75,6 +84,7 @@ class PairChooser {
   protocol::Context& context_;
   const SiteRoll& roll_;
   Examiner& examiner_;
+  std::vector<NodeId> placed_;         ///< the Placement's ranking
   std::vector<Candidate> candidates_;  ///< all servers, by rank
   int overdue_;                        ///< unanswered plans after which the site looks for another server
   int gone_;                           ///< and after which it takes one
@@ -83,6 +93,8 @@ class PairChooser {
   std::size_t swept_ = 0;
   int plans_split_ = 0;  ///< in a row, while both of the pair answered and the standby missed the owner
   bool is_recalling_ = false;
+  Slot refused_ = slot_at(kLongAgo);     ///< for cores
+  Slot left_crowd_ = slot_at(kLongAgo);  ///< when the ranking last changed for that
   Slot slot_ = slot_at(kLongAgo);
   Slot soft_state_until_ = slot_at(kLongAgo);  ///< that of the last attempt that failed
   Slot settled_from_ = slot_at(kLongAgo);

@@ -119,6 +119,7 @@ class RadioUnit final : public node::Node {
           return slot && for_each_entry<Refusal>(payload, [&](const auto& refusal) {
                    if (refusal.cause == Refusal::Cause::kCores || refusal.cause == Refusal::Cause::kPort)
                      examiner_.on_overload();
+                   if (refusal.cause == Refusal::Cause::kCores) chooser_.on_refusal_for_cores();
                    if (refusal.cause == Refusal::Cause::kLink || refusal.cause == Refusal::Cause::kSiteLink)
                      examiner_.on_full_link();
                    return uplink_.on_refusal(datagram, *slot, refusal);

@@ -13,7 +13,7 @@ constexpr std::size_t kEchoBytes = wire_size<protocol::Presence>() + fronthaul::
 void hear(Site& site, Slot slot, NodeId partner) {
   if (slot <= site.heard) return;
   site.heard = slot;
-  site.partner = partner;
+  if (std::exchange(site.partner, partner) != partner) site.partner_since = slot;
 }
 
 }  // namespace
@@ -82,14 +82,34 @@ void Sites::echo(Site& site) const {
   const bool caught_up = site.planned >= site.behind_until && site.heard <= site.planned + kPlanGapSlots;
   protocol::Presence presence{site.heard, peers_.any_up() && warrants_.knows(site.index), caught_up,
                               leaving_};
-  if (relayer_.misses_upper_of(site.index)) presence.misses |= protocol::Presence::kUpper;
-  if (peers_.is_cut_from(site.partner)) presence.misses |= protocol::Presence::kPartner;
+  if (relayer_.misses_upper_of(site.index)) presence.signs |= protocol::Presence::kUpper;
+  if (peers_.is_cut_from(site.partner)) presence.signs |= protocol::Presence::kPartner;
+  presence.signs |= peers_.host().signs();
+  if (site.has_handed_on) presence.signs |= protocol::Presence::kHasHandedOn;
   site.outbox.add(presence);
   site.echoed = site.heard;
   relayer_.keep_in_touch(site.index);
 }
 
+bool Sites::wants_to_go(const Site& site) const {
+  using protocol::Presence;
+  return leaving_ ||
+         (!site.is_owned && Presence{.signs = peers_.host().signs()}.load() > Presence::weight(true));
+}
+
+void Sites::weigh() {
+  const Slot now = slot_at(context_.now);
+  if (std::exchange(weighed_, now) == now) return;
+  int load = 0;
+  if (context_.settings.sites < context_.settings.servers) {
+    for (const Site& site : sites_)
+      load += site.planned + kPlanGapSlots > now ? protocol::Presence::weight(site.is_owned) : 0;
+  }
+  if (load != load_) peers_.host().add_load(load - std::exchange(load_, load));
+}
+
 Nanos Sites::flush() {
+  weigh();
   const Nanos soon = context_.now + Peers::kSoon;
   if (soon < due_) return due_;
   due_ = kNever;

@@ -21,6 +21,9 @@ struct Site {
   NodeId heard_owner = {};         ///< another server that is its owner and answers it, by its latest plan
   NodeId partner = {};             ///< the other server in its latest plan or probe
   std::uint32_t record_bytes = 0;  ///< that it has asked to send, for its next plan
+  Slot partner_since = slot_at(kLongAgo);
+  bool has_handed_on = false;  ///< as Presence::kHasHandedOn
+  bool is_owned = false;       ///< by its latest plan
   bool listed = false;
   Slot heard = slot_at(kLongAgo);       ///< its latest plan or probe
   Slot echoed = slot_at(kLongAgo);      ///< what it was last told of that
@@ -65,12 +68,15 @@ class Sites {
   void on_probe(Site& site, Slot slot, NodeId partner);
   /// A plan named soft state that is not here.
   static void on_missing_soft_state(Site& site);
+  /// From the site's pair: it drains, or it stands by while it has other sites and some server may have none.
+  bool wants_to_go(const Site& site) const;
   void set_leaving(bool leaving) { leaving_ = leaving; }
   /// Returns when the next batch is due.
   Nanos flush();
 
  private:
   void echo(Site& site) const;
+  void weigh();
   Site* add(int index, int lane);
 
   protocol::Context& context_;
@@ -82,6 +88,8 @@ class Sites {
   std::vector<Site*> listed_;
   Nanos due_ = kNever;
   int lanes_;
+  int load_ = 0;  ///< this shard's part of Presence::load
+  Slot weighed_ = slot_at(kLongAgo);
   bool leaving_ = false;
 };
 

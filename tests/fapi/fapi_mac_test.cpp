@@ -361,7 +361,7 @@ TEST_F(OwnMac, AUesIndicationsWaitForThoseOfItsEarlierSlots) {
   EXPECT_THAT(site.statuses, ElementsAre(kPass, kFail, kPass, kRefused, kMissed, kRefused));
 }
 
-TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
+TEST_F(OwnMac, OnlyUplinkSlotsTakeAPduButAllOfItsCarriersCountAgainstABlock) {
   protocol::Settings& settings = deployment.settings;
   settings.each_carrier.assign(settings.carriers(), settings.carrier(0));
   settings.tdd_pattern = "DDDSU";
@@ -374,7 +374,7 @@ TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
   end(send(0), End::kFailed);
   slot = 18;
   end(send(1), End::kAcked);
-  idle(10 * (fapi::Site::kPatience - 2));
+  idle(2 * (fapi::Site::kPatience - 10));
   EXPECT_THAT(mac->giving_up(), IsEmpty());
   idle(10 * 20);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));

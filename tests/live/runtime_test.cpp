@@ -7,6 +7,7 @@
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
 #include "live/udp_port.h"
+#include "phy/breaks.h"
 #include "support/loopback.h"
 
 #ifndef RANPOOL_SANITIZED
@@ -334,6 +335,47 @@ TEST(Clock, CountsTheTimeThatItsHostWasSuspended) {
   EXPECT_EXIT(exit_with_whether_it_did(), testing::ExitedWithCode(0), "");
 }
 #endif
+
+TEST_F(RuntimeTest, AnotherCoreTellsOfAPartThatIsStuck) {
+  Script script;
+  std::atomic<bool> is_stuck = true;
+  script.on_time = [&](Nanos) {
+    while (is_stuck) sleep_for(micros(100));
+    return kNever;
+  };
+  ServerRuntime runtime(environment, script.setup(kServer), {2, make_modelled_phy});
+  const test::Running running(runtime, timebase);
+  EXPECT_TRUE(eventually([&] { return script.counters.get(Counter::stuck_parts) == 1; }));
+  is_stuck = false;
+  EXPECT_TRUE(eventually([&] { return script.counters.get(Counter::stuck_parts) == 0; }));
+}
+
+TEST_F(RuntimeTest, TheOnlyCoreGivesAHurriedPartItsTurnInTheMiddleOfAStep) {
+  struct LongJob final : node::Job {
+    Nanos prepare(phy::Phy& /*phy*/) override { return 0; }
+    Nanos run_task(int /*task*/, phy::Phy& /*phy*/) override {
+      for (has_begun = true; !may_end; sleep_for(micros(100))) phy::Breaks::after(phy::Breaks::kEvery);
+      return 0;
+    }
+    Nanos finish(phy::Phy& /*phy*/) override { return 0; }
+
+    std::atomic<bool> has_begun = false;
+    std::atomic<bool> may_end = false;
+  } job;
+  Script script;
+  script.on_datagram = [&](const node::Datagram&, Nanos) { script.host->submit(job); };
+  script.on_time = [&](Nanos) {
+    if (job.has_begun) job.may_end = true;
+    return kNever;
+  };
+  ServerRuntime runtime(environment, script.setup(kServer), {1, make_modelled_phy});
+  const test::Running running(runtime, timebase);
+  send(kServer, 1);
+  EXPECT_TRUE(eventually([&] { return job.has_begun.load(); }));
+  script.host->hurry();
+  EXPECT_TRUE(eventually([&] { return job.may_end.load(); }));
+  job.may_end = true;
+}
 
 TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
   Script script;

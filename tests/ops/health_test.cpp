@@ -31,6 +31,19 @@ TEST(Health, OnlyANodeThatHasRunAndStandsStillIsUnhealthy) {
   EXPECT_EQ(health.why_unhealthy(), "");
 }
 
+TEST(Health, AServerWithOneStuckPartIsUnhealthy) {
+  node::Counters counters;
+  Health health({{NodeId::server(1), &counters}}, 1);
+  counters.set(Counter::stuck_parts, 1);
+  for (int second = 1; second < Health::kPatience; ++second) health.look(millis(second));
+  EXPECT_EQ(health.why_unhealthy(), "");
+  health.look(millis(20));
+  EXPECT_EQ(health.why_unhealthy(), "server-1: a part of it has been stuck for 10 s\n");
+  counters.set(Counter::stuck_parts, 0);
+  health.look(millis(21));
+  EXPECT_EQ(health.why_unhealthy(), "");
+}
+
 TEST(Health, ASlotOfStretchedTimeIsNoStandstill) {
   const node::Counters counters;
   Health health({{NodeId::server(1), &counters}}, 100'000);

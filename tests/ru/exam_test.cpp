@@ -98,6 +98,15 @@ TEST_F(Exam, AServerThatStillLosesLargePacketsDecidesNoOthersRetrial) {
   EXPECT_FALSE(stage.sent<protocol::PlanHeader>().back().pair.has(in_pair));
 }
 
+// The twin of a live test, which cannot time it.
+TEST_F(Exam, NamesAServerThatLosesAnEighthOfItsLargePacketsWithin400Ms) {
+  loses = [seen = 0](const fake::Packet& ping, NodeId to) mutable {
+    return to == kOwner && is_large(ping) && ++seen % 8 == 0;
+  };
+  stage.run_until(millis(400));
+  EXPECT_EQ(count(Counter::sick_server), kOwner.index() + 1);
+}
+
 /// The parameter is how many large packets there are for each that is lost.
 class ExamOfSizes : public Exam, public testing::WithParamInterface<unsigned> {};
 

@@ -105,28 +105,28 @@ TEST_F(PairChoice, AnyTwoServersThatComeBackAreFound) {
 }
 
 TEST_F(PairChoice, APairThatAloneMissesTheUpperNodeIsLeft) {
-  answers[kOwner].misses = answers[kStandby].misses = Presence::kUpper;
+  answers[kOwner].signs = answers[kStandby].signs = Presence::kUpper;
   answers[kSpare].caught_up = true;
   EXPECT_EQ(plan_after(millis(100)).pair.owner, kSpare);
-  answers[kOwner].misses = answers[kStandby].misses = 0;
+  answers[kOwner].signs = answers[kStandby].signs = 0;
   EXPECT_EQ(plan_after(millis(20)).pair, (Pair{kOwner, kStandby}));
 }
 
 TEST_F(PairChoice, AStandbyThatIsCutOffFromTheOwnerIsReplacedByOneThatIsNot) {
-  answers[kStandby].misses = answers[kSpare].misses = Presence::kPartner;
+  answers[kStandby].signs = answers[kSpare].signs = Presence::kPartner;
   EXPECT_EQ(plan_after(millis(20)).pair, (Pair{kOwner, kStandby}));
   EXPECT_EQ(stage.sent<protocol::PartnerProbe>().back().partner, kOwner);
-  answers[kSpare].misses = 0;
+  answers[kSpare].signs = 0;
   EXPECT_EQ(plan_after(millis(50)).pair, (Pair{kOwner, kSpare}));
   EXPECT_EQ(changes(), 1);
-  answers[kStandby].misses = 0;
+  answers[kStandby].signs = 0;
   EXPECT_EQ(plan_after(millis(5)).pair, (Pair{kOwner, kStandby}));
 }
 
 TEST_F(PairChoice, AnUpperNodeThatIsAwayForAllChangesNothing) {
   for (const bool is_away : {true, false}) {
     for (auto& [server, answer] : answers) {
-      answer.misses = is_away ? Presence::kUpper : 0;
+      answer.signs = is_away ? Presence::kUpper : 0;
       stage.run_for(millis(3));
     }
     stage.run_for(millis(200));

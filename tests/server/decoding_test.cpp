@@ -15,7 +15,7 @@ protocol::Settings with_ldpc() {
 /// With the real receiver and LDPC decoder.
 class RealDecoding : public SmallPool {
  protected:
-  RealDecoding() : SmallPool(with_ldpc()) {}
+  explicit RealDecoding(const protocol::Settings& settings = with_ldpc()) : SmallPool(settings) {}
 
   /// Four transmissions each of a block of one code block, and of one of several.
   void expect_never_acknowledged() {
@@ -125,6 +125,27 @@ TEST_F(RealDecoding, SoftStateOutlivesAPassThatLeftNoCopyHere) {
   ASSERT_EQ(end_of(kSecond), End::kMissed);
   stage.passes = {};
   EXPECT_EQ(retransmit(kSlot + 32), End::kAcked);
+}
+
+protocol::Settings four_with_ldpc() {
+  protocol::Settings settings = with_ldpc();
+  settings.sites = settings.servers = 4;
+  return settings;
+}
+
+struct FourServers : RealDecoding {
+  FourServers() : RealDecoding(four_with_ldpc()) {}
+};
+
+TEST_F(FourServers, SoftStateThatNoPlanNamesOutlivesADrainOfBothServers) {
+  stage.start(kUpper);
+  fail_once();
+  const protocol::Pair pair = stage.sent<protocol::PlanHeader>(kSite).back().pair;
+  for (const NodeId server : {pair.owner, pair.standby}) stage.host(server).duty(server).set_leaving(true);
+  stage.run_for(millis(50));
+  for (const NodeId server : {pair.owner, pair.standby})
+    ASSERT_TRUE(stage.host(server).duty(server).has_left());
+  EXPECT_EQ(retransmit(slot_at(stage.now()) + 8), End::kAcked);
 }
 
 TEST_F(RealDecoding, ARestartedOwnerFetchesTheSoftStateThatItLost) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 
 #include "base/error.h"
@@ -277,7 +278,11 @@ Slot FapiMac::oldest_start() {
 
 void FapiMac::sweep(UserId first) {
   const Requests& its = requests(first);
-  const int antennas = settings_->carrier(settings_->carrier_of(first)).antennas;
+  const auto carrier = settings_->carrier(settings_->carrier_of(first));
+  const int antennas = carrier.antennas;
+  // Only uplink slots are counted.
+  const std::int64_t patience =
+      std::llround(fapi::Site::kPatience * settings_->slot_share(carrier, Direction::kUplink));
   const Slot needs_no_credit = credit_.is_short ? oldest_start() : slot_at(kNever);
   for (UserId user = first; user < first + settings_->users_per_carrier; ++user) {
     UeWindow& own = window(user);
@@ -295,8 +300,7 @@ void FapiMac::sweep(UserId first) {
     const Seq until = awaited_until(user);
     for (Seq seq = own.mark; seq < until; ++seq) {
       Process& open = process(user, seq);
-      if (!own.is_open(seq) || open.on_air != kNoSlot || its.count - open.idle_since < fapi::Site::kPatience)
-        continue;
+      if (!own.is_open(seq) || open.on_air != kNoSlot || its.count - open.idle_since < patience) continue;
       open.idle_since = its.count;
       if (!site_.will_resend(user, seq)) give_up(user, seq);
     }

@@ -27,7 +27,10 @@ Heartbeats::Heartbeats(const protocol::Settings& settings, NodeId self, node::Ho
       overhead_(overhead),
       contacts_(settings.most_servers()),
       outbox_(context_, self),
-      stranger_(self.index()) {}
+      exam_(settings.most_servers()),
+      stranger_(self.index()) {
+  up_.reserve(contacts_.size());
+}
 
 bool Heartbeats::is_silent() const {
   const Liveness::Stage stage = liveness_.stage();
@@ -48,6 +51,7 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
           {.from = from, .life = life, .sent = datagram.envelope.sent, .boot = boot});
     }
     update();
+    exam_.on_hello(from, hello);
     Contact& sender = contacts_[from.index()];
     if (datagram.envelope.sent <= sender.newest_sent) return;
     sender.newest_sent = datagram.envelope.sent;
@@ -69,6 +73,7 @@ void Heartbeats::update() {
     Contact& contact = contacts_[server.index()];
     const Liveness::State state = liveness_.state(server);
     if (state.restarts != contact.state.restarts) contact = {};
+    if (state.epoch != contact.state.epoch) exam_.forget(server);
     if (contact.state.suspect && !state.suspect && state.epoch == contact.state.epoch)
       contact.trusted_from =
           std::clamp(contact.trusted_from, context_.now, context_.now + kMostDoubts * kDoubtLasts) +
@@ -118,6 +123,7 @@ Nanos Heartbeats::watch() {
 }
 
 void Heartbeats::say(NodeId server, Hello hello) {
+  exam_.fill(server, hello);
   outbox_.readdress(server);
   outbox_.add(hello);
   outbox_.flush();
@@ -168,6 +174,17 @@ void Heartbeats::greet_a_stranger() {
   if (server != context_.self && !liveness_.is_contact(server)) say(server, {});
 }
 
+void Heartbeats::examine_self() {
+  exam_.on_turn(context_.now, watch_due_ == kLongAgo ? context_.now : watch_due_);
+  if (context_.now < examined_ + context_.timing.beacon) return;
+  examined_ = context_.now;
+  up_.clear();
+  for (const NodeId server : liveness_.contacts()) {
+    if (!contacts_[server.index()].state.down) up_.push_back(server);
+  }
+  liveness_.set_sickness(exam_.judge(up_));
+}
+
 Nanos Heartbeats::on_time(Nanos now) {
   context_.now = now;
   if (const protocol::Edition* later = context_.later_edition()) {
@@ -182,6 +199,7 @@ Nanos Heartbeats::on_time(Nanos now) {
   update();
   const Nanos watch_due = watch();
   update();
+  examine_self();
   greet_a_stranger();
   watch_due_ = std::min({watch_due, greet(), now + kLongestNap});
   return watch_due_;

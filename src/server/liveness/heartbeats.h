@@ -2,6 +2,7 @@
 
 #include "protocol/outbox.h"
 #include "server/liveness/liveness.h"
+#include "server/liveness/self_exam.h"
 
 namespace ranpool::server {
 
@@ -39,6 +40,7 @@ class Heartbeats final : public node::Node {
   Nanos judge(NodeId server, Nanos heard, Nanos patience);
   Nanos greet();
   void greet_a_stranger();
+  void examine_self();
   void say(NodeId server, protocol::Hello hello);
 
   protocol::Context context_;
@@ -46,6 +48,9 @@ class Heartbeats final : public node::Node {
   std::atomic<Nanos>& overhead_;
   std::vector<Contact> contacts_;  ///< by server
   protocol::Outbox outbox_;
+  SelfExam exam_;
+  std::vector<NodeId> up_;
+  Nanos examined_ = kLongAgo;
   std::uint64_t version_ = 0;
   int stranger_;
   Nanos watch_due_ = kLongAgo;

@@ -90,6 +90,14 @@ class Liveness {
   /// Whether all shards that the server sends to have read as far as `time`. Any that has not is hurried.
   bool have_read(NodeId server, Nanos time);
 
+  void add_load(int more) { load_ += more; }
+  void set_sickness(std::uint8_t signs) { sickness_.store(signs, std::memory_order_relaxed); }
+  /// As Presence::signs.
+  std::uint8_t signs() const {
+    constexpr int kShift = protocol::Presence::kLoadShift;
+    return static_cast<std::uint8_t>(sickness_ | std::min(load_.load(), UINT8_MAX >> kShift) << kShift);
+  }
+
   void set_stage(int shard, Stage stage);
   /// Takes a shard that has left back into service, if another still serves. Once all have left, none
   /// returns.
@@ -135,6 +143,8 @@ class Liveness {
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<Nanos> lagged_ = kLongAgo;
   std::atomic<Nanos> reached_ = kLongAgo;  ///< as Context::steady gives it
+  std::atomic<std::uint8_t> sickness_ = 0;
+  std::atomic<int> load_ = 0;
   alignas(64) mutable SpinLock lock_;
 };
 

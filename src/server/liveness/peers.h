@@ -21,7 +21,7 @@ class Peers {
 
   Peers(protocol::Context& context, Liveness& liveness, Listener listener);
 
-  Liveness& host() { return liveness_; }
+  Liveness& host() const { return liveness_; }
   const protocol::Placement& placement() const { return *placement_; }
   void grow(const protocol::Placement& placement) {
     placement_ = &placement;

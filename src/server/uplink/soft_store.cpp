@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kChunkBytes = 56'000;
 // A block counts for this much at least, which keeps the table's chains short.
 constexpr std::size_t kLeastBytes = 4096;
+// For each plan. Admission does not count them.
+constexpr std::size_t kHandedOnBytes = 4 * kLeastBytes;
 
 }  // namespace
 
@@ -147,6 +149,22 @@ void SoftStore::send_progress(NodeId partner, const protocol::CopyId& id) {
   send_chunks(partner, id, progress.of,
               progress.is_unkept ? SoftChunk::kUnkeptProgress : SoftChunk::kProgress,
               progress.bytes.bytes().first(phy::progress_bytes(progress.of)));
+}
+
+bool SoftStore::hand_on(int site, NodeId partner, Nanos time) {
+  if (context_.now <= time) return false;
+  const Nanos expires = time + context_.settings.deadline + context_.settings.soft_state_lasts;
+  auto& by_age = shares_[site].by_age;
+  std::size_t sent = 0;
+  while (sent < kHandedOnBytes && !by_age.empty() && by_age.front().expires <= expires) {
+    const Block& block = by_age.front();
+    for (int transmission = 0; transmission < std::ssize(block.kept); ++transmission)
+      send(partner, block.id, transmission);
+    send_progress(partner, block.id);
+    sent += block.bytes;
+    touch(block.id);
+  }
+  return sent == 0;
 }
 
 void SoftStore::send_chunks(NodeId partner, const protocol::CopyId& id, const phy::Pusch& pusch,

@@ -78,6 +78,9 @@ class SoftStore {
   void send(NodeId partner, const protocol::CopyId& id, int transmission);
   /// The partner could get the progress of a block in parts again only from as many more attempts.
   void send_progress(NodeId partner, const protocol::CopyId& id);
+  /// For a server that leaves: sends the partner a little of the site's soft state that no plan has named
+  /// since `time`, and which it has therefore not fetched. Returns whether there was none left.
+  bool hand_on(int site, NodeId partner, Nanos time);
   /// Whether the message was good.
   bool on_chunk(const protocol::SoftChunk& chunk, Bytes bytes);
 

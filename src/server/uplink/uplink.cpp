@@ -168,8 +168,13 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   if (is_only_kept) return &slot;
   slot.partner_was_down = parts_.peers.is_down(slot.partner);
   parts_.peers.work_with(slot.partner);
+  site.is_owned = is_owner;
   if (header.total > 0) parts_.peers.assure(slot.partner);
   parts_.sites.on_plan(site, header.slot, slot.partner);
+  // Attempts from before the partner came may leave soft state for one round of HARQ.
+  site.has_handed_on =
+      parts_.sites.wants_to_go(site) &&
+      soft_.hand_on(site.index, slot.partner, slot_start(site.partner_since + context.timing.open_slots));
   if (header.total == 0) admission_.on_plan(slot);
   return &slot;
 }

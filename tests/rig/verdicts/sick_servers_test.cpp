@@ -4,7 +4,6 @@
 
 #include "protocol/placement.h"
 #include "rig/sim/simulator.h"
-#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -24,8 +23,7 @@ class SickServer : public testing::Test {
     pool = std::make_unique<sim::Simulator>(scenario);
     pool->run_until(millis(50));
   }
-  void stall_for_50_ms(int period_us) {
-    std::string events;
+  void stall_for_50_ms(int period_us, std::string events = "") {
     for (int at_us = 50'000; at_us < 100'000; at_us += period_us)
       events += fmt::format("{{at_s: {}, do: pause, node: server-2, for_s: {:.5f}}},", at_us / 1e6,
                             0.7e-6 * period_us);
@@ -44,6 +42,14 @@ class SickServer : public testing::Test {
       const std::int64_t named = pool->counter(NodeId::site(site), Counter::sick_server);
       if (named == 0 && placement.pair(site).owner != server) continue;
       EXPECT_EQ(named, server.index() + 1) << "site-" << site;
+    }
+  }
+  void expect_named_by_all_that_it_serves(NodeId server) const {
+    const protocol::Placement placement(settings);
+    for (int site = 0; site < kSites; ++site) {
+      if (!placement.pair(site).has(server)) continue;
+      EXPECT_EQ(pool->counter(NodeId::site(site), Counter::sick_server), server.index() + 1)
+          << "site-" << site;
     }
   }
 
@@ -85,10 +91,29 @@ TEST_F(SickServer, ThatStallsInStepWithTheEchoesIsNamedBySomeSiteAndMakesNoneLat
 }
 
 TEST_F(SickServer, ThatLosesPacketsOnlyToOtherServersIsNamed) {
-  const test::OpenBug bug("H762");
   start("{at_s: 0.05, do: impair, nodes: [server-2], links: pool, loss: 0.2}");
   pool->run_until(millis(150));
   EXPECT_GT(at_sites(Counter::servers_found_sick), 0);
+  expect_named_by_its_sites(NodeId::server(2));
+
+  start("{at_s: 0.05, do: impair, nodes: [server-2], links: pool, loss: 0.1, for_s: 0.1}");
+  pool->run_until(millis(150));
+  expect_named_by_its_sites(NodeId::server(2));
+  pool->run_until(millis(400));
+  EXPECT_EQ(at_sites(Counter::sick_server), 0);
+}
+
+TEST_F(SickServer, ThatStallsInAnOverloadIsNamedWithin50Ms) {
+  for (const int period_us : {1000, 1100, 3000}) {
+    stall_for_50_ms(period_us, "{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1},");
+    ASSERT_GT(at_sites(Counter::refused_for_cores), 0);
+    expect_named_by_all_that_it_serves(NodeId::server(2));
+  }
+}
+
+TEST_F(SickServer, ThatStallsInStepWithTheEchoesIsNamedByAllThatItServes) {
+  stall_for_50_ms(1000);
+  expect_named_by_all_that_it_serves(NodeId::server(2));
 }
 
 TEST_F(SickServer, IsNotOneThatStalledOnce) {
