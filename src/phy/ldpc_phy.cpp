@@ -85,8 +85,8 @@ class LdpcPhy final : public Phy {
     if (!progress.all_passed()) return false;
     const nr::TransportFormat& format = prepared_at(decoding.scratch).format;
     // With no check to follow, a plugged-in decoder's word for the CRC of a single code block is not enough.
-    if (decoding.needs_parity ? nr::crc(format.crc, progress.block().first(format.decoded_bytes())) == 0
-                              : nr::transport_block_passes(format, progress.block()))
+    if (nr::PuschReceiver::block_passes(format, progress.block()) &&
+        (!decoding.needs_parity || nr::crc(format.crc, progress.block().first(format.decoded_bytes())) == 0))
       return true;
     // Some code block passed wrongly, and nothing says which.
     progress.clear();

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <functional>
+
+#include "nr/coding/crc.h"
 #include "support/misread_link.h"
-#include "support/open_bug.h"
 
 namespace ranpool {
 namespace {
@@ -60,24 +62,79 @@ TEST(Misread, UnexpectedUciOfZerosMakesNoBlockOfZeros) {
 }
 
 TEST(Misread, UnexpectedUciOfZerosInMostElementsMakesNoBlockOfZeros) {
-  const test::OpenBug bug("W612");
   MisreadLink link(1);
   const nr::PuschPdu pdu = pusch_of(2, nr::kMcsTable[6]);
   const MisreadLink::Transmission sent{pdu, {.g_csi1 = pdu.elements() * 3 / 4 * pdu.qam_mod_order}};
   EXPECT_NE(link.send(link.draw_block(pdu, Content::kPadding), {&sent, 1}, 35, false), Fate::kWrong);
 }
 
-TEST(Misread, ABlockOfZerosPassesOnceMuchOfItsParityIsHeard) {
+TEST(Misread, ZerosNeverPassThoughOneByteAmongThemDoes) {
   MisreadLink link(1);
   for (const int prbs : {1, 8, 100}) {
     for (const nr::Mcs mcs : nr::kMcsTable) {
-      std::vector<MisreadLink::Transmission> sent(mcs.rate < 450 ? 1 : 2, {pusch_of(prbs, mcs), {}});
-      if (sent.size() > 1) sent[1].told.rv_index = 2;
-      EXPECT_EQ(link.send(link.draw_block(sent[0].told, Content::kZeros), sent, 3 * mcs.qm + 6, false),
-                Fate::kRight)
-          << prbs << " PRBs at " << mcs.rate;
+      std::vector<MisreadLink::Transmission> sent(2, {pusch_of(prbs, mcs), {}});
+      sent[1].told.rv_index = 2;
+      const auto fate_of = [&](Content content) {
+        return link.send(link.draw_block(sent[0].told, content), sent, 3 * mcs.qm + 6, false);
+      };
+      EXPECT_EQ(fate_of(Content::kZeros), Fate::kFailed) << prbs << " PRBs at " << mcs.rate;
+      EXPECT_EQ(fate_of(Content::kOneByte), Fate::kRight) << prbs << " PRBs at " << mcs.rate;
     }
   }
+}
+
+TEST(Misread, ABlockPassesThoughItsCrcAndItsLastCodeBlockAreZeros) {
+  MisreadLink link(1);
+  for (const int prbs : {2, 8, 100}) {
+    for (const nr::Mcs mcs : nr::kMcsTable) {
+      const MisreadLink::Transmission sent{pusch_of(prbs, mcs), {}};
+      const nr::Crc kind = nr::make_format(sent.told).crc;
+      std::vector<std::uint8_t> block = link.draw_block(sent.told, Content::kPadding);
+      nr::write_crc(kind, nr::crc(kind, Bytes(block).first(3)), &block[3]);
+      EXPECT_EQ(link.send(block, {&sent, 1}, 35, false), Fate::kRight) << prbs << " PRBs at " << mcs.rate;
+    }
+  }
+}
+
+/// Of 20,000 padded blocks, whose device takes each grant for what `mistake` makes of it.
+int wrong_blocks(const std::function<void(nr::PuschPdu&, nr::Mcs, MisreadLink&)>& mistake) {
+  MisreadLink link(1);
+  int wrong = 0;
+  for (int block = 0; block < 20'000; ++block) {
+    const nr::Mcs mcs = nr::kMcsTable[link.draw(0, 14)];
+    nr::PuschPdu told = pusch_of(link.draw(1, link.draw(1, 14)), mcs);
+    nr::PuschPdu taken = told;
+    mistake(taken, mcs, link);
+    const int turn = taken.rv_index;
+    std::vector<MisreadLink::Transmission> sent;
+    for (const int version : {0, 2, 3, 1}) {
+      told.rv_index = version;
+      taken.rv_index = (version + turn) % 4;
+      sent.push_back({told, {}, taken});
+    }
+    const int over = link.draw(0, 10);
+    const double snr_db = 10 * std::log10(std::exp2(mcs.qm * mcs.rate / 1024) - 1) + over;
+    const auto bytes = link.draw_block(told, Content::kPadding);
+    if (link.send(bytes, sent, snr_db, false) == Fate::kWrong) ++wrong;
+  }
+  return wrong;
+}
+
+TEST(Misread, AnotherSizePassesNoWrongBlock) {
+  EXPECT_EQ(wrong_blocks([](nr::PuschPdu& pdu, nr::Mcs mcs, MisreadLink& link) {
+              const nr::PuschPdu other =
+                  pusch_of(pdu.rb_size + (pdu.rb_size == 1 ? 1 : 2 * link.draw(0, 1) - 1), mcs);
+              pdu.tb_size = other.tb_size;
+              pdu.ldpc_base_graph = other.ldpc_base_graph;
+            }),
+            0);
+}
+
+TEST(Misread, AnotherRedundancyVersionPassesNoWrongBlock) {
+  EXPECT_EQ(wrong_blocks([](nr::PuschPdu& pdu, nr::Mcs /*mcs*/, MisreadLink& link) {
+              pdu.rv_index = link.draw(1, 3);
+            }),
+            0);
 }
 
 }  // namespace

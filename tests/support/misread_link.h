@@ -16,6 +16,8 @@ class MisreadLink {
   struct Transmission {
     nr::PuschPdu told;
     nr::PuschUci sent;
+    /// What the device took the grant for, if not `told`. It pads or cuts the block to that size.
+    std::optional<nr::PuschPdu> taken_for = std::nullopt;
   };
 
   explicit MisreadLink(std::uint64_t seed) : random_(seed), noise_(1 << 16) {
@@ -91,11 +93,13 @@ class MisreadLink {
   phy::PuschTransmission carry(Bytes block, const Transmission& transmission, double snr_db,
                                bool random_uci) {
     constexpr float kAmplitude = 2000;
-    nr::PuschPdu pdu = transmission.told;
+    nr::PuschPdu pdu = transmission.taken_for.value_or(transmission.told);
     pdu.uci = transmission.sent;
+    std::vector<std::uint8_t> sized(block.begin(), block.end());
+    sized.resize(pdu.tb_size);
     const int count = pdu.nr_of_layers * nr::grid_elements(pdu.rb_size);
     std::vector<nr::Level> levels(count + nr::kPadding);
-    nr::points_to_levels(nr::as_pdsch(pdu), transmitter_.send(pdu, block).points, levels.data());
+    nr::points_to_levels(nr::as_pdsch(pdu), transmitter_.send(pdu, sized).points, levels.data());
     if (random_uci) turn_uci(pdu, levels);
     const float unit = kAmplitude * nr::unit_level(pdu.qam_mod_order);
     const auto deviation = static_cast<float>(kAmplitude * std::pow(10, -snr_db / 20) / std::sqrt(2));

@@ -54,41 +54,6 @@ Bytes shift_later(Bytes message, int shift, Message& out) {
   return {out.data(), message.size()};
 }
 
-/// Zeros have every sparse word for a rival, wherever its ones lie. The sparsest has little but a CRC, and
-/// that puts some ones in each column of parity.
-bool zeros_stand(const Code& code, std::span<const Heard> transmissions) {
-  constexpr float kOnesPerColumn = 8;
-  const CircularBuffer buffer(code);
-  // By value: of the message's soft bits, and of the parity's.
-  using Counts = std::array<int, 256>;
-  std::array<Counts, 2> counts{};
-  // UCI of zeros that leaves no room for parity makes the very samples of a block of zeros. So some must lie
-  // where even UCI in half of the elements would leave it.
-  bool has_sure_parity = false;
-  for (const Heard& heard : transmissions) {
-    const SoftBits& soft = heard.soft;
-    int position = buffer.start(soft.rv);
-    has_sure_parity |= position + soft.qm * soft.symbols / 2 > buffer.parity(0);
-    for (int plane = 0; plane < soft.qm; ++plane) {
-      position = buffer.walk(position, soft.symbols, [&](int at, int done, int count) {
-        for (const std::int8_t bit : std::span(soft.planes + plane * soft.stride + done, count))
-          ++counts[at++ < buffer.parity(0) ? 0 : 1][bit - INT8_MIN];
-      });
-    }
-  }
-  const float share = std::min(kOnesPerColumn / static_cast<float>(code.z), 0.25F);
-  const auto lead_of_zeros = [share](const Counts& of) {
-    float nats = 0;
-    for (int bit = INT8_MIN; bit <= INT8_MAX; ++bit) {
-      if (const int count = of[bit - INT8_MIN]; count > 0)
-        nats -=
-            static_cast<float>(count) * std::log1p(share * std::expm1(static_cast<float>(-bit) / kLlrScale));
-    }
-    return static_cast<int>(kLlrScale * nats);
-  };
-  return has_sure_parity && std::min(lead_of_zeros(counts[0]), 0) + lead_of_zeros(counts[1]) >= kClearLead;
-}
-
 int displaced_elements(const PuschPdu& pdu) { return pdu.elements_of(pdu.uci.displacing_bits()); }
 
 /// The position by which so many elements of UCI have ended, whatever their fields.
@@ -199,8 +164,9 @@ AlignmentCheck::AlignmentCheck(const PuschCapability& capability)
 bool AlignmentCheck::stands(const TransportFormat& format, Bytes segment,
                             std::span<const Heard> transmissions) {
   const Code& code = format.code;
-  if (std::none_of(segment.rbegin(), segment.rend(), std::identity()))
-    return zeros_stand(code, transmissions);
+  // Zeros are judged with the whole block.
+  if (std::none_of(segment.rbegin(), segment.rend(), std::identity())) return true;
+  if (format.code_blocks == 1 && !leads_shorter_blocks(code, segment, transmissions)) return false;
   // The decoder passes a word with a few checks unmet, and with more if it has two CRCs.
   const auto room = [&](Bytes of, int step) {
     return room_to_shift(of, code.z, step, format.code_blocks == 1 ? 1 : 4);
@@ -227,6 +193,34 @@ bool AlignmentCheck::stands(const TransportFormat& format, Bytes segment,
     const int distance = std::min(std::abs(shift), code.z - std::abs(shift));
     int sum = 0;
     for (const Heard& heard : transmissions) sum += lead(format, message, rival, distance, heard);
+    if (sum < kClearLead) return false;
+  }
+  return true;
+}
+
+// Filler bits are zeros, and a CRC holds with any zeros behind it. So a message that ends in zeros is also a
+// shorter block's, with the same code word. Only the place of the parity in a transmission tells them apart.
+bool AlignmentCheck::leads_shorter_blocks(const Code& code, Bytes message,
+                                          std::span<const Heard> transmissions) {
+  // Beyond 24 bytes and their CRC, TS 38.214 has no two sizes that are one byte apart.
+  constexpr std::size_t kMostWithNeighbours = 26;
+  if (message.back() != 0) return true;
+  // A block that is shorter still has another lifting size.
+  const int most_cut = std::min(trailing_zeros(message) / 8, std::max(code.message_bits / 64, 25));
+  for (int cut = message.size() > kMostWithNeighbours ? 2 : 1; cut <= most_cut; ++cut) {
+    Code shorter = code;
+    shorter.message_bits -= 8 * cut;
+    int sum = 0;
+    for (const Heard& heard : transmissions) {
+      const SoftBits& soft = heard.soft;
+      const int bits = soft.qm * soft.symbols;
+      encode_code_block(code, soft.rv, message, 1, 0, bits, {own_bits_.data()});
+      encode_code_block(shorter, soft.rv, message.first(message.size() - cut), 1, 0, bits,
+                        {rival_bits_.data()});
+      Duel duel(soft, {own_bits_.data(), soft.symbols, 1, 1}, {rival_bits_.data(), soft.symbols, 1, 1});
+      duel.hear(0, 0, soft.symbols);
+      sum += duel.lead();
+    }
     if (sum < kClearLead) return false;
   }
   return true;

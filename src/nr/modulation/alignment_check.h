@@ -14,7 +14,7 @@ namespace ranpool::nr {
 ///
 /// If a device's UCI has another length than its PDU says, its data are read some bits early or late. The
 /// LDPC code is quasi-cyclic and the CRC is cyclic, so a block of mostly zeros then decodes to a shifted copy
-/// of itself, or to zeros, and both pass every check. So each shift of the decoded block that would pass them
+/// of itself, which passes every check. So each shift of the decoded block that would pass them
 /// too is a *rival*. The block stands only if it explains the soft bits clearly better than each rival does,
 /// with any length of UCI (journal/shifted-blocks.md). A block of random bits seldom has a rival.
 ///
@@ -29,10 +29,12 @@ class AlignmentCheck {
 
   explicit AlignmentCheck(const PuschCapability& capability);
 
-  /// `segment` is the last code block's. That has the block's CRC, so no block is shifted or zero without it.
+  /// `segment` is the last code block's. That has the block's CRC, so no block is shifted without it.
   bool stands(const TransportFormat& format, Bytes segment, std::span<const Heard> transmissions);
 
  private:
+  /// Over those that a device may have sent if it took the grant for another size.
+  bool leads_shorter_blocks(const Code& code, Bytes message, std::span<const Heard> transmissions);
   /// By how much the soft bits favour `message` over `rival`, whose bits are `distance` away. It is a log
   /// likelihood ratio in their own units, for the UCI that suits the rival best.
   int lead(const TransportFormat& format, Bytes message, Bytes rival, int distance, const Heard& heard);

@@ -145,4 +145,10 @@ DecodeResult PuschReceiver::decode(std::span<const PuschReception> receptions, i
   return result;
 }
 
+bool PuschReceiver::block_passes(const TransportFormat& format, Bytes block) {
+  const Bytes decoded = block.first(format.decoded_bytes());
+  return std::any_of(decoded.rbegin(), decoded.rend(), std::identity()) &&
+         transport_block_passes(format, block);
+}
+
 }  // namespace ranpool::nr

@@ -40,6 +40,10 @@ class PuschReceiver {
   /// to be silent. The last code block must also pass the AlignmentCheck.
   DecodeResult decode(std::span<const PuschReception> receptions, int code_block, CodeBlockDecoder& decoder,
                       const DecodeOptions& options, MutableBytes block);
+  /// Of a block whose code blocks have all passed. Nothing but zeros never does. They pass every CRC, and no
+  /// MAC PDU is so. But a padded block makes their very samples if its header is punctured and the rest is
+  /// cut off, as by UCI or a size that its PDU does not name (journal/shifted-blocks.md).
+  static bool block_passes(const TransportFormat& format, Bytes block);
 
  private:
   /// Leaves `elements` as Demapper::find_silence needs them.

@@ -52,7 +52,7 @@ std::vector<VectorPlayer::Block> VectorPlayer::receive(const PuschVector& transm
     while (passed < format.code_blocks &&
            receiver_.decode(receptions, passed, decoder_, options_.decoding, block).passed)
       ++passed;
-    if (passed == format.code_blocks && !nr::transport_block_passes(format, block)) passed = 0;
+    if (passed == format.code_blocks && !nr::PuschReceiver::block_passes(format, block)) passed = 0;
     blocks.emplace_back();
     if (passed == format.code_blocks) blocks.back().emplace(block.begin(), block.begin() + format.bytes);
   }
