@@ -1,9 +1,25 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
+#include <optional>
 
 namespace ranpool::connector {
+
+/// How far the pool's frames are off those of OCUDU's Open Fronthaul, which start on the host's whole 10 ms.
+/// The pool's clock was read between two readings of the host's. Nothing if that may explain the difference.
+inline std::optional<std::chrono::microseconds> frame_error(std::chrono::nanoseconds host_before,
+                                                            std::chrono::nanoseconds pool,
+                                                            std::chrono::nanoseconds host_after) {
+  constexpr std::chrono::milliseconds kFrame{10};
+  constexpr std::chrono::microseconds kHarmless{100};
+  const auto doubt = (host_after - host_before) / 2;
+  const auto phase = std::chrono::abs((host_before + doubt - pool) % kFrame);
+  const auto error = std::min(phase, kFrame - phase);
+  if (error <= kHarmless + doubt) return std::nullopt;
+  return std::chrono::round<std::chrono::microseconds>(error);
+}
 
 /// Finds the pool's frame for each slot of a radio that has its own clock. A slot is never announced early,
 /// so the earliest match is the true one. But only recent ones count, since either clock may be stepped, and

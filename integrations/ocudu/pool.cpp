@@ -28,6 +28,20 @@ std::string shape_of(int prbs, int scs_khz, int antennas) {
   return fmt::format("{} PRBs at {} kHz and {} receive antennas", prbs, scs_khz, antennas);
 }
 
+// It only warns, since a radio may have its frames elsewhere, which OCUDU does not tell its PHY.
+void check_epoch(const du::Client& client) {
+  const auto host = [] { return std::chrono::system_clock::now().time_since_epoch(); };
+  const auto before = host();
+  const du::Time pool = client.now();
+  const auto error = frame_error(before, pool, host());
+  if (!error) return;
+  fmt::print(
+      stderr,
+      "ranpool: the pool's frames are {} us off this host's, so the radio may find every grid late. Unless "
+      "gps_alpha makes up for it, give network.yaml an epoch_ns of whole seconds and a time_scale of 1\n",
+      error->count());
+}
+
 }  // namespace
 
 std::optional<Settings> Settings::from_environment() {
@@ -46,6 +60,7 @@ std::optional<Settings> Settings::from_environment() {
 Pool::Pool(const Settings& settings, const ocudu::upper_phy_factory_configuration& config,
            const ocudu::upper_phy_execution_configuration& executors)
     : client_(settings.client, *this) {
+  if (!settings.hold_slots) check_epoch(client_);
   std::vector<std::unique_ptr<UciReceiver>> receivers(executors.pusch_executor.max_concurrency);
   for (auto& receiver : receivers) receiver = std::make_unique<UciReceiver>(config);
   uci_receivers_.emplace(receivers);

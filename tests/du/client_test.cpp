@@ -398,7 +398,9 @@ TEST(Rules, ABadPuschIsAnsweredWithItsCauseAndTheOthersGoOn) {
       {"nr_of_symbols", [](PuschPdu& pdu) { pdu.nr_of_symbols = INT_MAX; }},
       {"overlap", [](PuschPdu& pdu) { pdu.rb_start = 4; }},
       {"another PUSCH", [](PuschPdu& pdu) { pdu.rnti = 0x4601; }},
-      {"not been answered", [](PuschPdu& pdu) { pdu.rnti = 0x4601, pdu.new_data = false, ++pdu.slot; }}};
+      {"nr_of_layers", [](PuschPdu& pdu) { pdu.nr_of_layers = 2; }},
+      {"not been answered, and the pool serves no PUSCH repetition",
+       [](PuschPdu& pdu) { pdu.rnti = 0x4601, pdu.new_data = false, ++pdu.slot; }}};
   StagedDu du;
   for (const auto& [reason, make] : mistakes) {
     const auto good = du.send(du.grant());

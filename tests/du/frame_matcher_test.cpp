@@ -38,5 +38,16 @@ TEST_F(OcuduFrames, StayWhileABacklogIsAnnounced) {
   }
 }
 
+// O1254
+TEST(OcuduEpoch, IsNamedIfItIsOffTheHostsFrames) {
+  using namespace std::chrono_literals;
+  const auto host = 1'800'000'000s + 1234us;
+  EXPECT_EQ(frame_error(host, 5s + 1234us, host), std::nullopt);
+  EXPECT_EQ(frame_error(host, -30ms + 1200us, host), std::nullopt);
+  EXPECT_EQ(frame_error(host, 1234us + 3ms, host + 3ms), std::nullopt);
+  EXPECT_EQ(frame_error(host, 1234us + 3ms, host), 3ms);
+  EXPECT_EQ(frame_error(host, 1234us - 3ms, host), 3ms);
+}
+
 }  // namespace
 }  // namespace ranpool::connector

@@ -113,7 +113,9 @@ void Uplink::schedule(Slot tick, const std::shared_ptr<Transmission>& sent) {
   if (const auto last = places_.find(process); last != places_.end()) {
     const Block& block = blocks_.at(last->second);
     if (is_busy(block))
-      return sent->settle(Status::kInvalid, "the process's last transmission has not been answered");
+      return sent->settle(
+          Status::kInvalid,
+          "the process's last transmission has not been answered, and the pool serves no PUSCH repetition");
     if (const auto fault = nr::find_retransmission_fault(block.first, whole))
       return sent->settle(Status::kInvalid, fmt::format("{} {}", fault->field, fault->rule));
     // Bytes that have missed a retransmission too may never come, as if they were handed over in doubt.
