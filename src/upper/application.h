@@ -93,7 +93,7 @@ class Sender {
   virtual bool wants_blank_slots() const { return false; }
   /// The slot had blocks, and did not go on the air. It is said within 5 ms. If the site does not answer
   /// within 32 ms or before this node stops, or stalled in the middle of airing it, it is said anyway, and
-  /// is not certain.
+  /// is not certain. Nor is the word of another process of the site than the slot was meant for.
   virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
   /// The site has moved to another upper node. Nothing more is said or asked of it, unless it comes back.
   virtual void release(int /*site*/) {}

@@ -20,10 +20,10 @@ BlankSlots::BlankSlots(protocol::Context& context, int site, Application& applic
       is_wanted_(application.wants_blank_slots()),
       outbox_(context, NodeId::site(site)) {}
 
-void BlankSlots::on_data(Slot slot, std::uint16_t carriers) {
+void BlankSlots::on_data(Slot slot, std::uint16_t carriers, Boot site) {
   const Slot step = slot - std::exchange(ask_.newest, slot);
   ask_.submitted = (step >= 0 && step < Aired::kSlots ? ask_.submitted << step : 0) | 1;
-  if (carriers != 0) unanswered_.push_back({slot, carriers});
+  if (carriers != 0) unanswered_.push_back({{slot, carriers}, site});
 }
 
 bool BlankSlots::on_datagram(const node::Datagram& datagram) {
@@ -33,8 +33,10 @@ bool BlankSlots::on_datagram(const node::Datagram& datagram) {
                     const auto had = std::ranges::lower_bound(unanswered_, aired.slot, {}, &Aired::slot);
                     if (had == unanswered_.end() || had->slot != aired.slot) return;
                     const auto blank = static_cast<std::uint16_t>(had->carriers & ~aired.carriers);
+                    // A replaced host may run on, and neither knows what the other has aired.
+                    const bool is_certain = had->site == 0 || had->site == datagram.envelope.boot;
                     unanswered_.erase(had);
-                    tell({aired.slot, blank}, true);
+                    tell({aired.slot, blank}, is_certain);
                   });
          });
 }

@@ -16,8 +16,8 @@ class BlankSlots {
   BlankSlots(protocol::Context& context, int site, Application& application);
 
   /// For each slot that is handed in. `carriers` has a bit for each that the application gave blocks for,
-  /// whether or not they were sent.
-  void on_data(Slot slot, std::uint16_t carriers);
+  /// whether or not they were sent. `site` is the boot that they are meant for, or 0 if none can air them.
+  void on_data(Slot slot, std::uint16_t carriers, Boot site);
   /// For the site's answer. Returns whether it was good.
   bool on_datagram(const node::Datagram& datagram);
   bool is_waiting() const { return !unanswered_.empty(); }
@@ -27,6 +27,10 @@ class BlankSlots {
   void stop_waiting(Slot before);
 
  private:
+  struct HandedIn : protocol::Aired {
+    Boot site = 0;
+  };
+
   void tell(const protocol::Aired& blank, bool is_certain);
 
   protocol::Context& context_;
@@ -34,7 +38,7 @@ class BlankSlots {
   bool is_wanted_;
   protocol::Outbox outbox_;
   protocol::AskAired ask_;
-  std::deque<protocol::Aired> unanswered_;  ///< oldest first; a site's memory bounds it
+  std::deque<HandedIn> unanswered_;  ///< oldest first; a site's memory bounds it
   Slot asked_ = slot_at(kLongAgo);
 };
 

@@ -388,7 +388,7 @@ class Endpoint final : public node::Node {
       }
     }
     limit_.on_submitted(index, asked, handed_in);
-    site.blanks().on_data(slot, with_data);
+    site.blanks().on_data(slot, with_data, site.boot());
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
       if (carriers[submission.eaxc].empty()) continue;

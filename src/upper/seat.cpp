@@ -59,6 +59,7 @@ void Seat::serve(Slot first_slot) {
 void Seat::drop_ledger() {
   pair_ = pair();
   run_ = run();
+  boot_ = boot();
   if (link_) link_->leave_gauges();
   link_.reset();
   is_reading_ = is_serving_ = false;

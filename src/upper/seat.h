@@ -51,6 +51,7 @@ class Seat {
   bool is_vacant() const;
   protocol::Pair pair() const { return has_heard() ? link_->pair() : pair_; }
   RunId run() const { return has_heard() ? link_->run() : run_; }
+  Boot boot() const { return has_heard() ? link_->boot() : boot_; }
   bool is_leaving() const { return duty_.is_leaving(); }
   BlankSlots& blanks() { return blanks_; }
 
@@ -73,6 +74,7 @@ class Seat {
   // As the last link knew them.
   protocol::Pair pair_;
   RunId run_ = 0;
+  Boot boot_ = 0;
   Slot from_ = slot_at(kNever);
   Slot until_ = slot_at(kLongAgo);
 };

@@ -34,6 +34,8 @@ class SiteLink {
   bool has_heard() const { return has_heard_; }
   /// The run that this life has heard last, or 0.
   RunId run() const { return outbox_.run(); }
+  /// Of the process that has that run.
+  Boot boot() const { return boot_; }
   /// Whether the site is heard, and has yet to seal its run.
   bool is_serving() const;
   TurnTaker& turn() { return turn_; }

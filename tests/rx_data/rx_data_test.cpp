@@ -67,6 +67,18 @@ TEST_F(BlankSlots, AreNotCertainIfTheSiteHasForgotten) {
                   ElementsAre(FieldsAre(0, 20, false), FieldsAre(0, 21, false), FieldsAre(0, 22, false))));
 }
 
+// W1252
+TEST_F(BlankSlots, AreNotCertainOnTheWordOfAnotherHostOfTheSite) {
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Aired::kType);
+  };
+  stage.run_until(slot_start(23));
+  ASSERT_EQ(stage.cell().aired.size(), 3);
+  stage.passes = {};
+  stage.say({NodeId::site(0), 2}, NodeId::upper(0), protocol::Aired{21});
+  EXPECT_THAT(stage.application.blanks, testing::Optional(ElementsAre(FieldsAre(0, 21, false))));
+}
+
 class BlankCounts : public testing::Test {
  protected:
   static constexpr NodeId kSite = NodeId::site(0);
