@@ -96,3 +96,14 @@ For 25 ms after a site is refused for core time or a port, it counts only lost p
 The site logs the server's name, `RanpoolServerSick` is raised, and the server is used only if there is no other. It is examined again after 0.1 s, and then at doubling intervals up to 4 s, until it passes.
 
 A site does not notice loss that is only between servers, nor a fault that spoils none of its results. If three of the four servers are sick, it takes the fault for a shared one.
+
+## What only the server knows
+
+Pings cannot show loss between servers, nor tell a stall from a queue ([H762](bugs/H762-unseen-sick-servers.md)). A server can know both, so it says in its echoes that it is sick. A site then avoids it, and retries it only once it has stopped saying so.
+
+**Loss.** Heartbeats are numbered. A link's loss is the sum of both directions, over the last 128 of each. It is bad if that is 12 more than three times the loss on the peer's best other link. A server is sick if most of its links are bad, and at least two. So one bad link, or a pool of two, blames nobody.
+The first rule took the worse direction and a margin of 5. It convicted a server under 1% of loss on all links, within 0.25 s.
+
+**Stalls.** Since [steps have breaks](breaks.md), load does not hold up the heartbeats for long. A turn that is 350 us late is a stall, and counts for at most 2 ms. A server is sick once it has stalled for 5 ms more than a third of the time, unless half of its peers stall too.
+
+Relaying a site's pings through the partner was not built. It would need an exam to start, and such loss may spoil no result.

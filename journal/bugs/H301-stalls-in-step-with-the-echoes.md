@@ -14,4 +14,4 @@ Fifteen cases of overload with no fault start as many exams as before. Taking ea
 
 **Test.** `verdicts.SickServer.ThatStallsInStepWithTheEchoesIsNamedBySomeSiteAndMakesNoneLate`, which now asks it of every site that the server owns.
 
-**Left.** A site whose downlink the server sends between its stalls, or for which it is only the standby, may still see nothing wrong. The worst of the 30 runs has as many blank slots as before.
+**Left** until [H762](H762-unseen-sick-servers.md). A site whose downlink the server sends between its stalls, or for which it is only the standby, may still see nothing wrong. The worst of the 30 runs has as many blank slots as before.

@@ -1,13 +1,16 @@
 # H762: some faults of a server go unseen
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that read the journal.
 
-**How it showed.** By reading. Health checks miss one stuck shard of several. Sites miss loss between servers, a server that stalls in an overload, and some stalls in step with their echoes (H301).
+**How it showed.** Health checks missed one stuck shard of several. In simulation, sites stayed with a server that lost packets only to other servers, stalled in an overload, or stalled in step with its echoes (H301).
 
-**Cause.** Health reads the whole node's last act. A site judges a server only by its own pings and results, and in an overload only by lost pings.
+**Cause.** Health read the whole node's last act. A site judged a server only by its own pings and results, and in an overload only by lost pings.
 
-**Tried.** Nothing since [the design](../sick-servers.md).
+**Fix.** Every core counts the parts that have begun no round for 50 ms, in `stuck_parts`. `/healthz` fails when there has been one for 10 s. A server also [examines itself](../sick-servers.md#what-only-the-server-knows), and tells its sites.
 
-**Test.** `verdicts.SickServer.ThatLosesPacketsOnlyToOtherServersIsNamed` shows the loss between servers.
+**Tests.** `ops.Health.AServerWithOneStuckPartIsUnhealthy`, `live.RuntimeTest.AnotherCoreTellsOfAPartThatIsStuck`, and in `verdicts.SickServer`: `ThatLosesPacketsOnlyToOtherServersIsNamed`, `ThatStallsInAnOverloadIsNamedWithin50Ms` and `ThatStallsInStepWithTheEchoesIsNamedByAllThatItServes`.
+`ru.Exam.NamesAServerThatLosesAnEighthOfItsLargePacketsWithin400Ms` gives H295's live test the bound in time that it had lost.
+
+**Cost.** Four bytes in each heartbeat.

@@ -1,25 +1,28 @@
 # T215: after a rack's loss, two-core servers refuse a load that 0.6.0 carried
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a fault test. A model traced it. All figures are simulated.
 
-**How it shows.** `size` finds no pool of two-core servers in three racks for six sites with a slow decoder. It tries up to 105 servers, and 0.17 to 24% of PRBs are refused for `cores`. In 0.6.0 that run held on 20.
+**How it showed.** Six sites with a slow decoder lost one of three racks. Up to 42% of their PRBs were refused for `cores` for the rest of the run, while other servers were idle. The answer of `size` held in only two of three runs.
 
-**Cause.** A lost rack's site may move to a server that already owns one, however many others are idle. The margins for the next crash then leave too little of two cores.
-Refusals go on through the run, so neither the first slots' windows nor the moment of the crash explains them.
+**Cause.** A site took the next server of its ranking, whatever that served already. The margins for the next crash then left too little of two cores.
 
-**Mended in part.** The margins for a host's own crash and for its partner's [added up](../wide-blocks-and-stretched-windows.md). With a sum for each, `size` answered 18 servers. But that held in only two of three runs, and the search took refusals for the cores as a want of link: it asked for 47 Gbit/s, where its estimate was 1.2.
+**Fix.** In a pool with more servers than sites, each server tells its load: two for a site that it owns, and one for a site that it stands by for. A site that has lost one of its first two servers, and is refused for cores, ranks a lighter server in the place of a shared member. It does so at most every 25 ms, in turns that are drawn at random, and takes its old ranking when its servers are back. No margin has changed.
 
-**Tried.** Each of these alone let the search's first run hold on 27 servers or fewer. Each weakens the margin for a crash, and none was played against surges.
+These are the percentages of PRBs refused in 0.32 s, for each rack on two seeds.
 
-- Handing out 95% of the cores, for 86%.
-- No allowance for a quiet host's polling, or none for repair after a crash.
-- Not keeping half of a partner's time for its own sites.
+| Servers | Before | Moving only from an owner of several | Moving from either shared member |
+| --- | --- | --- | --- |
+| 9 | 1.6 to 54 | 1.7 to 50 | 1.3 to 57 |
+| 12 | 1.8 to 39 | 0.5 to 38 | 0.3 to 1.0, and once 19 |
+| 15 | 0.02 to 42 | 0.02 to 23 | 0.02 to 2.1 |
+| 18 | 0 to 0.7 | 0 to 0.8 | 0 to 0.23 |
 
-Taking the larger of the two allowances, and not their sum, also let that run hold, but `size` still found no answer. Moving such a site to an idle server was not tried.
+Nine servers are too few: they refuse up to 28% with no crash. The wrong guess was that only owners matter. A standby with a site of its own has too little left for a takeover, so the owner refuses too.
 
-Counting the 14% of the cores that is never handed out towards a quiet host's allowance, for 0.45 cores in all, does pass the test. The three of 1,000 fresh surges that were then late are late without it too.
-It is left out because `server.OneHost.ShardsThatBookAtOnceShareOneLedger` then books 8% more than it allows, and `sim-admit-tdd-cores` refuses 1.06% where 1 is allowed. That case refuses from 0 to 1.4% on other seeds, with the change or without.
+**Tests.** `cases.sim-server-rack-dies-in-sparse-pool`. `faults.size_with_racks_and_a_kill_in_a_longer_run` could not fail, and now asks that the answer held in all of its runs.
 
-**Test.** `faults.size_with_racks_and_a_kill_in_a_longer_run` is marked.
+**Cost.** A site that is crowded probes other servers meanwhile. A pool with as many sites as servers does none of this. `size` still asks for 28 Gbit/s here, which is [T1201](T1201-small-pool-refuses-at-a-crash.md).
+
+**Tried before.** Handing out 95% of the cores, or dropping an allowance for polling, repair or the partner's own sites, let smaller pools hold. Each weakens the margin for a crash.

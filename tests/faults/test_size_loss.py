@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from harness import FaultTest, HarnessError, open_bug
+from harness import FaultTest, HarnessError
 from harness.tools import BROKEN, REFUSED, simulate, size, write
 
 # Five times the limit of `held`, so that one seed's luck decides nothing.
@@ -68,11 +68,11 @@ class SizeLoss(FaultTest):
             return
         self.assert_survives_a_rack(answer)
 
-    @open_bug("T215")
     def test_size_with_racks_and_a_kill_in_a_longer_run(self) -> None:
         longer = OWN_KILL.replace("duration_s: 0.08\nsites: 18", "duration_s: 0.32\nsites: 6")
         ran, answer = size(write("net.yaml", longer), "--runs", 3, "--server-cores", 2, "--margin", 0)
         self.assertTrue(answer, ran.output)
+        self.assertEqual(answer["confidence"]["held"], answer["confidence"]["runs"], ran.output)
         self.assert_survives_a_rack(answer)
 
     def assert_survives_a_rack(self, answer: dict[str, Any]) -> None:
