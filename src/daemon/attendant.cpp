@@ -357,7 +357,8 @@ void Attendant::finish() {
     const node::Counters& counters = process_.memory.counters(node);
     if (node.kind() == NodeKind::kUpper && leaves_blocks_unsynced(counters)) {
       monitor_.log(spdlog::level::err,
-                   fmt::format("{} stops with acknowledged blocks that its application has not synced. Keep "
+                   fmt::format("{} stops with acknowledged blocks that its application has not synced, or "
+                               "cannot rule that out. Keep "
                                "the sites' hosts on, and the spools, until it has run again",
                                node.name()));
     }

@@ -20,6 +20,7 @@ bool has_unsynced_blocks(const node::Counters& counters) {
 }
 
 bool leaves_blocks_unsynced(const node::Counters& counters) {
+  if (counters.get(Counter::stops_unsynced) > 0) return true;
   return counters.get(Counter::sites_serving) == 0 &&
          (counters.get(Counter::unsynced_blocks) > 0 || counters.get(Counter::held_blocks) > 0);
 }

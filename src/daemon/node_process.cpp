@@ -169,8 +169,12 @@ bool NodeProcess::run() {
                : make_runtime<live::SharedRuntime>(process, setups());
   });
   // The launcher judges its run by the history.
-  const bool is_unsynced =
-      !options_.supervised && options_.node.kind() == NodeKind::kUpper && leaves_blocks_unsynced(counters);
+  const bool is_unsynced = !options_.supervised && std::ranges::any_of(nodes_, [&](NodeId node) {
+    const node::Counters& its = memory_.counters(node);
+    // Only a site knows what it has acknowledged since its upper node stopped.
+    return node.kind() == NodeKind::kUpper ? leaves_blocks_unsynced(its)
+                                           : its.get(node::Counter::unsafe_users) > 0;
+  });
   // A site's pages go with its ledger, so nothing is known of one that is declined.
   return counters.get(node::Counter::lost_blocks) == lost_before &&
          counters.get(node::Counter::sites_declined) == 0 && !is_unsynced &&

@@ -88,7 +88,7 @@ struct RolledBoots {
 /// has echoed all of those marks, and the run has no Stray.
 struct Seal {
   static constexpr std::uint8_t kType = 137;
-  Boot upper = 0;
+  Boot upper = 0;  ///< with 0 it says only that the site is stopping, and cannot seal yet
   constexpr auto fields() { return std::tie(upper); }
 };
 

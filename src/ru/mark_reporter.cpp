@@ -295,6 +295,8 @@ void MarkReporter::report(Slot slot, protocol::Pair pair) {
   }
   if (run_.is_sealed() && !run_.is_seal_recorded() && unechoed_.empty() && !kept_.has_strays())
     outbox_.add(protocol::Seal{upper_});
+  if (!run_.is_sealed() && node::Duty::is_to_stop(context_.host.duty(context_.self).order()))
+    outbox_.add(protocol::Seal{});
   outbox_.flush();
 }
 

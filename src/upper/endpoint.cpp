@@ -34,9 +34,10 @@ class Endpoint final : public node::Node {
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1),
         tell_(std::move(tell)) {
-    for (const Counter gauge : {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt,
-                                Counter::ledgers_behind, Counter::ledgers_stale, Counter::sites_serving,
-                                Counter::sites_held, Counter::sites_covered, Counter::sites_declined})
+    for (const Counter gauge :
+         {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt, Counter::ledgers_behind,
+          Counter::ledgers_stale, Counter::sites_serving, Counter::sites_held, Counter::sites_covered,
+          Counter::sites_declined, Counter::stops_unsynced})
       context_.counters.set(gauge, 0);
     context_.counters.set(Counter::awaits_turn, 1);
     // Not only once it comes to take a site.
@@ -84,6 +85,11 @@ class Endpoint final : public node::Node {
       seat.blanks().stop_waiting(slot_at(kNever));
       if (SiteLink* link = seat.serving()) link->on_stop();
     }
+    // Without the store, it cannot even know which sites are its own.
+    const bool knows_nothing = succession_ && !is_serving_ && context_.now >= 0;
+    const bool is_unfinished =
+        std::ranges::any_of(seats_, [](const auto& entry) { return entry.second.is_unfinished(); });
+    context_.counters.set(Counter::stops_unsynced, !is_stale_ && (knows_nothing || is_unfinished) ? 1 : 0);
   }
 
  private:
@@ -166,6 +172,7 @@ class Endpoint final : public node::Node {
     bool has_all = true;
     for (auto& [site, seat] : seats_) {
       if (seat.link() == nullptr) continue;
+      seat.watch_syncs();
       seat.link()->follow_store();
       stale += seat.link()->turn().is_stale() ? 1 : 0;
       const bool has_turn = seat.link()->turn().has_turn();

@@ -31,6 +31,7 @@ class Handing {
 
   /// What the site's copies that wait in its streams take of the arena.
   std::size_t& waiting_bytes() { return waiting_bytes_; }
+  std::size_t waiting_bytes() const { return waiting_bytes_; }
 
   /// A copy that is at its user's cursor.
   void deliver(const Copy& copy, bool is_marked);

@@ -31,6 +31,11 @@ class Seat {
   void watch_syncs();
   /// For how many slots the application has owed an answer or a sync, and given none.
   Slot stalled_for() const { return std::max(waited_, unsynced_for_); }
+  /// As SiteLink::is_unfinished, or the application has stalled for most of the time that a stop waits.
+  bool is_unfinished() const {
+    return is_reading_ ||
+           (link_ && (stalled_for() >= slot_at(millis(200)) || link_->is_unfinished(is_serving_)));
+  }
   /// As Application::has_lost.
   bool has_lost() { return shared_.calls.application().has_lost(index()); }
   /// From now on the link hears and speaks. A downlink that is under way goes on.

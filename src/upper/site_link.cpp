@@ -146,6 +146,7 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
       return each.operator()<Gone>(has_own_block, [&](const Gone& gone) { places_.on_gone(gone); });
     case Seal::kType:
       return for_each_entry<Seal>(payload, [&](const Seal& seal) {
+        stopping_ = run();
         if (seal.upper == ledger_.reader()) on_seal();
       });
     default:
@@ -350,6 +351,18 @@ void SiteLink::watch_removal() {
 
 bool SiteLink::is_serving() const {
   return is_present() && notice_.phase == Phase::kServing && !is_sealed(run()) && silence() < kSilentSlots;
+}
+
+bool SiteLink::is_unfinished(bool is_served) const {
+  const Run* present = ledger_.run(ledger_.head().present);
+  if (present == nullptr || present->is_settled) return !calls_.is_synced(recorded_by_);
+  if (!is_served) return true;
+  if (stopping_ == present->id) return handing_.waiting_bytes() > 0 || !places_.has_all_marked();
+  // The servers would relay a silent site's blocks, unless this node is cut off from them too.
+  bool has_heard_a_server = false;
+  for (int server = 0; server < boots_.servers(); ++server)
+    has_heard_a_server |= boots_.silence_of(server) + kAwaySlots < silence();
+  return silence() >= kSilentSlots && !has_heard_a_server;
 }
 
 void SiteLink::follow_store() {

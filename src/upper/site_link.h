@@ -38,6 +38,8 @@ class SiteLink {
   Boot boot() const { return boot_; }
   /// Whether the site is heard, and has yet to seal its run.
   bool is_serving() const;
+  /// Whether the application may lack acknowledged blocks, other than those of a site that serves on.
+  bool is_unfinished(bool is_served) const;
   TurnTaker& turn() { return turn_; }
   Census& census() { return census_; }
   Warrantor& warrantor() { return warrantor_; }
@@ -112,6 +114,7 @@ class SiteLink {
   protocol::WriteRation starts_;
   node::FolderId folder_ = 0;  ///< the last that it has noted for the site
   Slot heard_ = 0;             ///< as Boots::now: the present run
+  RunId stopping_ = 0;
   Slot began_ = 0;
   Slot greeted_ = -1;
   Slot removed_slots_ = 0;

@@ -42,6 +42,8 @@ class Stage {
     for (int index = 0; index < settings.sites; ++index) start(NodeId::site(index));
     for (int index = 0; index < settings.uppers; ++index) start(NodeId::upper(index));
   }
+  /// It runs on, so that a test can look again.
+  void tell_to_stop(NodeId id) { actors_[id].node->on_stop(); }
   void kill(NodeId id) { actors_[id].node.reset(); }
   /// Its next start is from a new folder.
   void destroy(NodeId id) {

@@ -312,6 +312,16 @@ TEST_F(Runs, AFullLedgerForgetsItsLowestNumbersAndFlagsThem) {
   EXPECT_EQ(delivered().size(), most + 10);
 }
 
+TEST_F(Runs, AStopLeavesBlocksUnsyncedIfTheyWaitAndTheirSiteStopsToo) {
+  release(1);
+  pass(millis(4));
+  stage.tell_to_stop(kUpper);
+  EXPECT_EQ(stage.counter(kUpper, Counter::stops_unsynced), 0);
+  say(protocol::Seal{});
+  stage.tell_to_stop(kUpper);
+  EXPECT_EQ(stage.counter(kUpper, Counter::stops_unsynced), 1);
+}
+
 TEST_F(Runs, AnEditedEntryIsRefused) {
   release(0);
   mark(1);

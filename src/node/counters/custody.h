@@ -42,6 +42,7 @@
   X(ledgers_stale, "upper: sites whose turn another ledger has taken, so that it stops now")           \
   X(awaits_turn, "upper: 1 if it waits for its ledgers or the map's store, and serves nobody now")     \
   X(sites_serving, "upper: sites that it hears and that have not sealed their runs, now")              \
+  X(stops_unsynced, "upper: 1 if it has stopped, and its application may lack blocks now")             \
   X(sites_held, "upper: sites whose blocks it takes, now")                                             \
   X(sites_covered, "upper: of those, sites that the map gives to another node in service, now")        \
   X(sites_declined, "upper: sites that it cannot take, for a fault of its application, now")           \
