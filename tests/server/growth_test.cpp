@@ -1,5 +1,5 @@
 // Whole pools that take another configuration while every cell has a block each way in every slot.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "config/shape.h"
 #include "support/stage.h"
@@ -80,6 +80,17 @@ class Growth : public testing::TestWithParam<int> {
     stage.run_for(millis(35));
   }
 
+  void apply_with(const std::vector<int>& first_sites) {
+    wanted.inventory.sites.clear();
+    for (int site = 0; site < 4; ++site) {
+      wanted.inventory.sites.push_back({NodeId::site(site).name(), stage.settings.fibre_delay, {}});
+      auto& carriers = wanted.inventory.sites.back().carriers;
+      for (const int prbs : site == 0 ? first_sites : std::vector{273, 273}) carriers.push_back({{prbs}});
+    }
+    size_by_inventory(wanted);
+    apply();
+  }
+
   void expect_no_slot_missed() {
     widths.clear();
     stage.run_for(millis(20));
@@ -126,16 +137,6 @@ TEST_P(Growth, NoCellMissesASlotWhileServersAndSitesAreAdded) {
 }
 
 TEST_P(Growth, NoCellMissesASlotWhileAnotherIsNarrowedRemovedAndAdded) {
-  const auto apply_with = [&](const std::vector<int>& first_sites) {
-    wanted.inventory.sites.clear();
-    for (int site = 0; site < 4; ++site) {
-      wanted.inventory.sites.push_back({NodeId::site(site).name(), stage.settings.fibre_delay, {}});
-      auto& carriers = wanted.inventory.sites.back().carriers;
-      for (const int prbs : site == 0 ? first_sites : std::vector{273, 273}) carriers.push_back({{prbs}});
-    }
-    size_by_inventory(wanted);
-    apply();
-  };
   apply_with({273, 24});
   widths[1] = 0;
   apply_with({273});
@@ -152,6 +153,22 @@ TEST_P(Growth, NoCellMissesASlotWhileAnotherIsNarrowedRemovedAndAdded) {
   widths[1] = 40;
   stage.run_for(millis(10));
   expect_no_slot_missed();
+}
+
+// O1253
+TEST_P(Growth, AServerThatHasACellNarrowerCallsNothingMalformed) {
+  const std::vector<NodeId> all = std::exchange(running, {});
+  apply_with({273, 24});
+  stage.start_servers();
+  stage.run_for(millis(80));
+  widths[1] = 40;
+  stage.run_for(millis(10));
+  std::vector<std::string> logged;
+  for (const NodeId node : all) {
+    EXPECT_EQ(stage.counter(node, Counter::bad_messages), 0) << node.name();
+    std::ranges::copy(stage.host(node).logged, std::back_inserter(logged));
+  }
+  EXPECT_THAT(logged, testing::Contains(testing::HasSubstr("another version of the configuration")));
 }
 
 // Nodes read three versions when they please, and servers and the upper node restart with any of them.

@@ -98,7 +98,8 @@ void Downlink::request(OpenSlot& slot) {
           .bytes = carrier.link_bytes,
           .index = static_cast<std::uint16_t>(eaxc),
           .waited = slot.site->downlink_waited[eaxc]};
-    } else {
+    } else if (!parts_.context.may_be_behind()) {
+      // Otherwise the upper node, which checks the same rules, may rightly have another cell on this carrier.
       parts_.context.count(Counter::bad_messages);
     }
   }

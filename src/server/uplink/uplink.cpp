@@ -188,7 +188,10 @@ bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry&
   if (std::exchange(attempt.has_entry, true)) return true;
   const auto [pusch, fault] = protocol::unpack(settings, slot.slot, entry.block.user, entry.pusch, tail);
   if (fault) {
-    reject(attempt, entry.block, *fault);
+    const phy::UplinkCarrier any{.id = settings.carrier_of(entry.block.user), .antennas = phy::kMaxStreams};
+    reject(attempt, entry.block, *fault,
+           parts_.context.may_be_behind() &&
+               !protocol::unpack(any, slot.slot, entry.block.user, entry.pusch, tail).fault);
   } else {
     attempt.entry = entry;
     attempt.pusch = pusch;
@@ -204,17 +207,21 @@ bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry&
   return true;
 }
 
-// A site checks the same rules, so only a faulty one sends such an entry. The rest of its plan goes on.
-void Uplink::reject(Attempt& attempt, const protocol::BlockId& block, const nr::PduFault& fault) {
+// A site checks the same rules, so it is faulty unless it has the cell otherwise. The rest of its plan goes
+// on.
+void Uplink::reject(Attempt& attempt, const protocol::BlockId& block, const nr::PduFault& fault,
+                    bool fits_another_cell) {
   protocol::Context& context = parts_.context;
   attempt.admission.state = AttemptAdmission::State::kAnswered;
   attempt.resolved = true;
-  context.count(Counter::bad_messages);
+  if (!fits_another_cell) context.count(Counter::bad_messages);
   if (context.now < rejection_logged_ + kLogEvery) return;
   rejection_logged_ = context.now;
-  context.host.log(true, fmt::format("site-{} planned block {} of UE {} with a PDU that is ignored: {} {}",
-                                     context.settings.site_of_user(block.user), block.seq, block.user,
-                                     fault.field, fault.rule));
+  context.host.log(
+      true,
+      fmt::format("site-{} planned block {} of UE {} with a PDU that is ignored: {} {}{}",
+                  context.settings.site_of_user(block.user), block.seq, block.user, fault.field, fault.rule,
+                  fits_another_cell ? ". The site may have another version of the configuration" : ""));
 }
 
 UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {

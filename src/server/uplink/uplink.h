@@ -33,7 +33,8 @@ class Uplink {
   UplinkSlot* on_plan_header(const node::Datagram& datagram, Site& site, const protocol::PlanHeader& header);
   bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry, Bytes tail,
                      protocol::Origin origin);
-  void reject(Attempt& attempt, const protocol::BlockId& block, const nr::PduFault& fault);
+  void reject(Attempt& attempt, const protocol::BlockId& block, const nr::PduFault& fault,
+              bool fits_another_cell);
   UplinkSlot* on_samples(const node::Datagram& datagram, Slot number);
   bool on_run(UplinkSlot& slot, const node::Datagram& datagram, const fronthaul::SampleRun& run,
               Bytes messages);
