@@ -1,6 +1,6 @@
 # W612: unexpected UCI of zeros in most of a PUSCH can pass as a block of zeros
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that measured the fix of [W600](W600-shifted-block-passes.md).
 
@@ -8,8 +8,10 @@
 
 **Cause.** What is left of the code word is padding alone, since the header is punctured and the CRC comes last. The samples are then those of a block of zeros.
 
-**Fix.** None. No receiver can tell the two apart, so one that passes any block of zeros passes this one.
+**Fix.** No receiver can tell the two apart, so this one passes no block of nothing but zeros. A phone's MAC sends none. [The design](../shifted-blocks.md#zeros) has the options.
 
-**Test.** `phy.Misread.UnexpectedUciOfZerosInMostElementsMakesNoBlockOfZeros`, which is marked.
+**Test.** `phy.Misread.UnexpectedUciOfZerosInMostElementsMakesNoBlockOfZeros`.
 
-**Tried.** A block of zeros must have parity in the first half of some transmission, which stops the cases with less UCI. Never passing zeros would stop all, but then no such block could ever be delivered.
+**Cost.** With `block_check: crc`, a test program's block of nothing but zeros fails for ever.
+
+**Tried.** At first zeros passed if the first half of some transmission had parity, and that parity was clearly zeros. That stopped only the cases with less UCI.
