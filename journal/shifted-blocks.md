@@ -50,4 +50,16 @@ The receiver's mean time for a block was measured once, on a shared host. At QPS
 **No wrong block at all.** For blocks A and B, the noise that turns A's samples into B's has a chance above zero in any Gaussian channel. The receiver sees only the sum. So if it ever passes B, it sometimes passes B where A was sent, and only a receiver that passes nothing is never wrong. A longer check lowers that chance, but a standard phone sends 16 or 24 bits. [Standard blocks](standard-blocks.md) has the rate in white noise.
 
 **Verdict of a second model: both hold.** A tie is refused, which is the safe answer. Against noise no wait or refusal helps, short of passing nothing, since any finite number of transmissions can be turned in the same way.
-That excuses only noise. [W612](bugs/W612-uci-of-zeros-fills-a-block.md) needs none, and refusing blocks of zeros would end it, so it rightly stays open. That no shifted block passes is measured, and not proved.
+That excuses only noise. [W612](bugs/W612-uci-of-zeros-fills-a-block.md) needs none, and refusing blocks of zeros would end it, so it rightly stayed open until that was done. That no shifted block passes is measured, and not proved.
+
+## Zeros
+
+The figures above are from when zeros passed on the evidence of their parity. A tester then got zeros with no UCI at all, from a phone that used another size ([W1250](bugs/W1250-other-size-passes-as-zeros.md)). Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| A stricter test of the soft bits | It cannot help where the samples are the same |
+| Ask for two transmissions, one of which starts in the parity | It makes the case rarer, but the phone can repeat its mistake. A MAC that repeats version 0 would never pass zeros anyway |
+| Never pass zeros | Chosen. It is a tie like the others, and it deletes the test of parity |
+
+Read as an uplink MAC PDU, zeros are CCCH messages whose every field is zero, with no padding subheader. So only test programs send them. The rig's devices and the examples that upload files put a length first. The plain codec still decodes zeros.

@@ -1,6 +1,6 @@
 # W600: a block passes with wrong bytes when its UCI has another length than its PDU says
 
-**Status:** mended, but for [W612](W612-uci-of-zeros-fills-a-block.md)
+**Status:** mended
 
 **Found by** a model that tested 0.7.0 with a DU of its own, on live servers in stretched time.
 
