@@ -6,15 +6,19 @@
 
 namespace ranpool::protocol {
 
-Subject subject_of(const node::Datagram& datagram) {
+std::uint8_t first_type_of(const node::Datagram& datagram) {
   std::uint8_t first = Hello::kType;
   fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes /*payload*/) {
     first = type;
     return false;
   });
+  return first;
+}
+
+Subject subject_of(const node::Datagram& datagram) {
   // Towards a site, RecordBytes travels with the work.
   const bool is_from_site = datagram.envelope.from.kind() == NodeKind::kSite;
-  switch (first) {
+  switch (first_type_of(datagram)) {
     case Ping::kType:
     case Pong::kType:
       return Subject::kClock;

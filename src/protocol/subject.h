@@ -14,5 +14,7 @@ enum class Subject : std::uint8_t {
 };
 
 Subject subject_of(const node::Datagram& datagram);
+/// Of its messages. Hello's if it has none.
+std::uint8_t first_type_of(const node::Datagram& datagram);
 
 }  // namespace ranpool::protocol

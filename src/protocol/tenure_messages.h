@@ -30,7 +30,8 @@ struct Tenure {
 /// wherever a message for or about the ledger names the upper node's boot, this stands for it.
 inline Boot reader_of(Boot boot, node::Term term) { return term == 0 ? boot : boot_from(mix(boot, term)); }
 
-/// Upper node, to each server's first shard, which answers with a Present.
+/// Upper node, to each server's first shard, which answers with a Present. It also sends one to a site that
+/// it would take without most servers, which answers in kind if its upper node is silent.
 struct Pulse {
   static constexpr std::uint8_t kType = 171;
   static constexpr Nanos kPeriod = millis(2);

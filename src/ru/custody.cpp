@@ -1,6 +1,7 @@
 #include "ru/custody.h"
 
 #include "protocol/block_check.h"
+#include "protocol/subject.h"
 
 namespace ranpool::ru {
 namespace {
@@ -257,6 +258,12 @@ void Custody::hear_upper(const node::Datagram& datagram) {
 bool Custody::from_upper(const node::Datagram& datagram) {
   const std::optional<Tenure> tenure = tenure_in(datagram);
   if (!tenure) return false;
+  if (first_type_of(datagram) == Pulse::kType) {
+    Outbox answer(context_, datagram.envelope.from);
+    if (marks_.is_silent()) answer.add(Pulse{});
+    answer.flush();
+    return true;
+  }
   if (!follow(datagram.envelope, *tenure)) return tenure->term != 0;
   const Boot reader = protocol::reader_of(datagram.envelope.boot, tenure->term);
   std::optional<RunId> named;

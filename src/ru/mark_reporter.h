@@ -37,6 +37,8 @@ class MarkReporter {
   /// Whether the upper node has echoed every mark, and was heard just now. If it was not, it is asked.
   bool is_all_echoed();
 
+  /// Whether the upper node is.
+  bool is_silent() const;
   const Turnover& turnover() const { return turnover_; }
   /// Whether the application has synced every block that is below a mark.
   bool is_all_safe() const { return unsafe_users_ == 0; }
@@ -59,7 +61,6 @@ class MarkReporter {
   };
 
   void list(UserId user);
-  bool is_silent() const;
   protocol::GivenUp given_up(UserId user) const;
   void release(const protocol::BlockId& end, Seq safe);
   void update_safety(UserId id);

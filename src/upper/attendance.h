@@ -26,6 +26,7 @@ class Attendance {
   void tick(bool has_read_store, std::uint64_t read);
 
   bool hears_any() const { return hears_any_; }
+  bool hears_most() const { return hears_most_; }
   /// In this slot, to show the other side of a split that this node runs. Never in a whole pool, and ever
   /// more rarely, since etcd keeps every revision.
   bool is_turn_due() const { return is_turn_due_; }

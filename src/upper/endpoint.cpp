@@ -190,6 +190,15 @@ class Endpoint final : public node::Node {
       if (has_all && !is_serving_ && !added_.contains(site)) seat.serve(slot_at(kLongAgo));
     }
     settle(has_all, stale);
+    follow_drain();
+  }
+
+  // No site can leave a node that shares nothing, so only one that has none can drain.
+  void follow_drain() {
+    const node::Duty::Order order = duty_.order();
+    const bool has_left = seats_.empty() && node::Duty::is_to_leave(order);
+    if (has_left) duty_.report_left(order);
+    context_.counters.set(Counter::out_of_service, has_left ? 1 : 0);
   }
 
   void take_sites() {
@@ -328,6 +337,7 @@ class Endpoint final : public node::Node {
       return seat->second.blanks().on_datagram(datagram);
     if (site != nullptr) return site->on_datagram(datagram);
     // The site is another's now.
+    if (first_type_of(datagram) == Pulse::kType) succession_->on_deserted(from.index());
     clock_.overhear(datagram);
     return true;
   }
@@ -406,6 +416,7 @@ class Endpoint final : public node::Node {
   }
 
   Context context_;
+  node::Duty& duty_ = context_.host.duty(context_.self);
   Application& application_;
   Placement placement_;
   ServerLinks servers_;

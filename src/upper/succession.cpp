@@ -14,6 +14,7 @@ constexpr Slot kToProveItself = slot_at(millis(500));
 // The nodes do not read the map together.
 constexpr Slot kToLearn = slot_at(millis(500));
 constexpr Slot kBetweenLines = slot_at(millis(30'000));
+constexpr Slot kBetweenQuestions = slot_at(millis(8));
 constexpr Slot kShortestAnnounceGap = 2;
 constexpr Slot kLongestAnnounceGap = slot_at(millis(50));
 
@@ -138,11 +139,27 @@ bool Succession::wants(int site) const {
     const bool is_shared = is_gone && shares_storage(holder);
     if (its.stored.number != 0 || (!is_shared && !is_offered(site) && its.home == holder)) return false;
   }
+  if (may_be_served_apart(site) && boots_.now() - its.deserted_at > 3 * kBetweenQuestions) return false;
   // One that is first may be cut off from the store, or have failed with the site.
   if (is_gone) return absence >= attendance_.patience() + Attendance::kGoneAfter * rank_for(site);
   if (is_offered(site))
     return its.offered_for > (is_free ? Attendance::kGoneAfter : kToLearn) * rank_for(site);
   return its.home == self() && (its.is_ordered || attendance_.fit_for() >= kToProveItself);
+}
+
+// The other side of a split cannot take a site back while it lacks the store, so the site is asked first.
+bool Succession::may_be_served_apart(int site) const {
+  return !attendance_.hears_most() && attendance_.absence_of(holder_of(site)) >= Attendance::kGoneAfter &&
+         !is_offered(site);
+}
+
+void Succession::ask_whether_deserted(int site) {
+  // A spare may have no address.
+  if ((boots_.now() + site) % kBetweenQuestions != 0 || boots_.members().of(NodeId::site(site)).is_out)
+    return;
+  protocol::Outbox outbox(context_, NodeId::site(site));
+  outbox.add(protocol::Pulse{});
+  outbox.flush();
 }
 
 void Succession::read_store() {
@@ -329,6 +346,7 @@ void Succession::tick() {
   bool may_read = true;
   for (int site = 0; site < std::ssize(sites_); ++site) {
     Site& its = sites_[site];
+    if (may_be_served_apart(site)) ask_whether_deserted(site);
     its.offered_for = is_offered(site) ? its.offered_for + 1 : 0;
     if (is_own(its.stored.holder) && its.stored.holder.term > its.claimed) {
       claim(site);

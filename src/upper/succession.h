@@ -23,6 +23,8 @@ class Succession {
   Attendance& attendance() { return attendance_; }
   /// A server's or the site's word of whom it follows. Returns whether it was good.
   bool on_followed(const protocol::Tenure& tenure);
+  /// A site that this node does not serve has said that its upper node is silent.
+  void on_deserted(int site) { sites_[site].deserted_at = boots_.now(); }
   /// After each Calls::look, before anything is confirmed.
   void drop_lost();
   /// Once a slot. Throws ReplacedError if another start of this node has taken a site from it.
@@ -43,9 +45,10 @@ class Succession {
     node::Term claimed = 0;  ///< the last that this life has
     node::Term highest = 0;  ///< that it or a peer has known
     int home = 0;
-    bool is_ordered = false;         ///< the map has given it to this node during this life
-    Slot offered_for = 0;            ///< its holder has given it up, or is sent away
-    std::uint64_t awaited_read = 0;  ///< of the store, before it is given up for a stall
+    bool is_ordered = false;               ///< the map has given it to this node during this life
+    Slot offered_for = 0;                  ///< its holder has given it up, or is sent away
+    std::uint64_t awaited_read = 0;        ///< of the store, before it is given up for a stall
+    Slot deserted_at = slot_at(kLongAgo);  ///< as Boots::now
     Refusal refusal;
     Slot logged_at = 0;  ///< the refusal, as Boots::now
   };
@@ -69,6 +72,9 @@ class Succession {
   /// How many nodes come before this one for the site, leaving out its holder.
   int rank_for(int site) const;
   bool wants(int site) const;
+  /// Whether its holder is gone only in the view of a few servers.
+  bool may_be_served_apart(int site) const;
+  void ask_whether_deserted(int site);
   void read_store();
   void read_map();
   void ask_for(int site);

@@ -1,7 +1,7 @@
-"""After a power cut, an upper node gets ready or names the true cause, whether or not it has a site."""
+"""An upper node that has no site can drain, and after a power cut gets ready or names the true cause."""
 
 from harness import FaultTest, Pool
-from harness.growth import sharing
+from harness.growth import grow, sharing
 
 
 class SpareUpper(FaultTest):
@@ -25,3 +25,12 @@ class SpareUpper(FaultTest):
         pool.start(*pool.servers, pool.upper)
         only_cause = "upper-0: it waits for a peer to tell it the time\n"
         pool.expect("it names the true cause alone", lambda: pool.upper.get("/readyz")[1] == only_cause)
+
+    def test_upper_node_that_has_no_site_drains_and_is_dealt_none(self) -> None:
+        pool = self.serving(Pool(sites=3, etcd=True))
+        (idle,) = grow(pool, "upper")
+        pool.command("drain", idle)
+        pool.expect("it drains", lambda: "drained" in pool.command("status").output)
+        pool.expect("it is not ready", lambda: "out of service" in idle.get("/readyz")[1])
+        grow(pool, "site")
+        self.assertIn("upper-1 has no site", pool.command("status").output)

@@ -85,6 +85,9 @@ class Heirs : public testing::Test {
     stage.other_application = &applications[upper];
     stage.start(NodeId::upper(upper));
   }
+  void start_sites() {
+    for (int site = 0; site < stage.settings.sites; ++site) stage.start(NodeId::site(site));
+  }
   void kill(int upper) {
     stage.kill(NodeId::upper(upper));
     stage.host(NodeId::upper(upper)).counters().set(Counter::sites_held, 0);
@@ -153,6 +156,7 @@ TEST_F(Heirs, AnApplicationThatIsSlowOnEveryNodeGetsDone) {
 }
 
 TEST_F(Heirs, ADeadNodesSitesAreTakenThoughMostServersAreDown) {
+  start_sites();
   for (const int server : {0, 1, 2}) stage.kill(NodeId::server(server));
   EXPECT_THAT(after(millis(700), Counter::sites_taken_over), ElementsAre(0, 0, 0));
   kill(0);
@@ -169,6 +173,19 @@ TEST_F(Heirs, TheHalvesOfASplitPoolDoNotTakeSitesFromEachOther) {
   EXPECT_THAT(after(millis(1500), Counter::sites_taken_over), ElementsAre(2, 0, 0));
   stage.passes = {};
   EXPECT_THAT(after(millis(600)), ElementsAre(2, 1, 1));
+}
+
+TEST_F(Heirs, TheSmallSideOfASplitTakesNoSiteFromANodeThatCannotShowATurn) {
+  start_sites();
+  kill(2);
+  EXPECT_THAT(after(millis(600)), ElementsAre(3, 1, 0));
+  applications[0].hung = {1};
+  const auto is_apart = [](NodeId node) { return node == NodeId::upper(1) || node == NodeId::server(3); };
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    const NodeId from = packet.envelope.from;
+    return from == NodeId::site(0) || to == NodeId::site(0) || is_apart(from) == is_apart(to);
+  };
+  EXPECT_EQ(after(millis(1000), Counter::sites_taken_over)[1], 0);
 }
 
 TEST(Refusal, TriesGrowRareWhileAFailureLasts) {
