@@ -21,8 +21,8 @@ std::optional<Detours::Request> Detours::tick(Instant now) {
   return request;
 }
 
-Detours::Request Detours::with_cookie_of(NodeId peer, Request request) const {
-  if (cookies_.contains(peer)) WireWriter(request.data()).put(cookies_.at(peer));
+Detours::Request Detours::with_cookie_of(NodeId peer, NodeId own, Request request) const {
+  if (cookies_.contains({peer, own})) WireWriter(request.data()).put(cookies_.at({peer, own}));
   return request;
 }
 

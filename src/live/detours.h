@@ -32,10 +32,10 @@ class Detours {
 
   /// Ends those that have lapsed. Returns a request if this node is to send one now.
   std::optional<Request> tick(Instant now);
-  Request with_cookie_of(NodeId peer, Request request) const;
+  Request with_cookie_of(NodeId peer, NodeId own, Request request) const;
   /// Returns what is to be sent in answer.
   std::optional<Challenge> on_request(NodeId from, Bytes request, Instant now);
-  void on_challenge(NodeId from, std::uint64_t cookie) { cookies_[from] = cookie; }
+  void on_challenge(NodeId from, NodeId to, std::uint64_t cookie) { cookies_[{from, to}] = cookie; }
 
  private:
   struct Lease {
@@ -52,7 +52,7 @@ class Detours {
   std::function<bool()> needs_one_;
   std::map<NodeId, Lease> leases_;
   std::map<NodeId, std::map<Address, Asker>> askers_;
-  std::map<NodeId, std::uint64_t> cookies_;  ///< that peers have sent
+  std::map<std::pair<NodeId, NodeId>, std::uint64_t> cookies_;  ///< by peer and own site
 };
 
 }  // namespace ranpool::live

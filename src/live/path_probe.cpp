@@ -80,17 +80,19 @@ void PathProbe::keep_detours() {
     for (const NodeId node : options_.hosted) {
       envelope.from = node;
       send_probe(Kind::kDetour, envelope, 0, MutableBytes(memory_).first(kSmallBytes + request->size()),
-                 options_.detours->with_cookie_of(peer.id, *request));
+                 options_.detours->with_cookie_of(peer.id, node, *request));
       port_->flush();
     }
   }
 }
 
-void PathProbe::on_detour(Kind kind, NodeId from, Bytes body) {
+void PathProbe::on_detour(Kind kind, const node::Envelope& envelope, Bytes body) {
+  if (!options_.detours || std::ranges::count(options_.hosted, envelope.to) == 0) return;
+  const NodeId from = envelope.from;
   if (options_.self.kind() == NodeKind::kSite) {
     std::uint64_t cookie = 0;
     if (kind == Kind::kChallenge && WireReader(body).get(cookie))
-      options_.detours->on_challenge(from, cookie);
+      options_.detours->on_challenge(from, envelope.to, cookie);
     return;
   }
   const auto challenge =
@@ -175,12 +177,12 @@ bool PathProbe::take(const Received& received) {
   const Bytes datagram = received.datagram;
   const std::optional<node::Envelope> envelope = sealer_.open(datagram);
   if (!envelope) return false;
-  if (envelope->to != options_.self) return true;
   const Bytes payload = node::messages_of(datagram).subspan(kHeaderBytes);
   if (const auto kind = static_cast<Kind>(payload[0]); kind == Kind::kDetour || kind == Kind::kChallenge) {
-    if (options_.detours) on_detour(kind, envelope->from, payload.subspan(kFieldBytes));
+    on_detour(kind, *envelope, payload.subspan(kFieldBytes));
     return true;
   }
+  if (envelope->to != options_.self) return true;
   Peer* found = find(envelope->from);
   if (found == nullptr || !is_fresh(*found, *envelope, received.arrived)) return true;
   Peer& peer = *found;

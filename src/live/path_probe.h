@@ -111,7 +111,7 @@ class PathProbe final : public Port {
   node::Envelope envelope_to(NodeId peer) const;
   void send_round();
   void keep_detours();
-  void on_detour(Kind kind, NodeId from, Bytes body);
+  void on_detour(Kind kind, const node::Envelope& envelope, Bytes body);
   bool seal_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory,
                   Bytes body);
   void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory,

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Node, Pool
+from harness import FaultTest, Node, Pool, now, open_bug
 from harness.pool import REPLACED
 
 
@@ -129,6 +129,19 @@ class ReplacedByName(FaultTest):
         pool.start(old)
         self.expect_retired(pool, old)
         pool.judge(may_alarm=True, may_be_late=True)
+
+    @open_bug("H1059")
+    def test_site_that_hands_over_ends_no_user_of_its_replacement(self) -> None:
+        pool = self.named_pool()
+        old = pool.site
+        pool.kill(old)
+        replace(pool, old)
+        self.until_entered(pool)
+        pool.plug(old)
+        since = now()
+        pool.start(old)
+        self.expect_retired(pool, old)
+        self.assertEqual(pool.site.count("ue_ended", since=since), 0)
 
     def reconnect_on_a_shared_folder(self, kind: str) -> None:
         pool = self.named_pool(servers=3, etcd=False)

@@ -43,11 +43,12 @@ TEST_F(Detour, IsTakenForASiteOnlyToTheAddressThatGotTheCookie) {
   Detours old(routes, kOld, [] { return true; });
   const Detours::Challenge challenge = detours.on_request(kSite, request_at(0), at(0)).value();
   EXPECT_EQ(challenge.to, kOld);
-  old.on_challenge(kServer, challenge.cookie);
+  old.on_challenge(kServer, kSite, challenge.cookie);
+  old.on_challenge(kServer, NodeId::site(1), challenge.cookie + 1);
   const Detours::Request elsewhere = Detours(routes, {.port = 3}, [] { return true; }).tick(at(1)).value();
-  detours.on_request(kSite, old.with_cookie_of(kServer, elsewhere), at(1));
+  detours.on_request(kSite, old.with_cookie_of(kServer, kSite, elsewhere), at(1));
   EXPECT_EQ(address_of(kSite), kNamed);
-  detours.on_request(kSite, old.with_cookie_of(kServer, request_at(2)), at(2));
+  detours.on_request(kSite, old.with_cookie_of(kServer, kSite, request_at(2)), at(2));
   EXPECT_EQ(address_of(kSite), kOld);
 }
 
