@@ -59,6 +59,7 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
       if (turn.contains("adoption"))
         its.adoption = {id_of(turn.at("adoption")), ledgers_in(turn, "adopted_ledgers")};
       if (turn.contains("warrant")) its.warrant = number(turn, "warrant");
+      its.follows_wipe = turn.value("follows_wipe", false);
       if (!turn.contains("term")) continue;
       its.holder = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
       if (its.holder.upper >= settings.uppers)
@@ -82,6 +83,7 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
     put(entry, "adopted_ledgers", turn.adoption.ledgers);
     if (turn.adoption.id != 0) entry["adoption"] = text_of_id(turn.adoption.id);
     if (turn.warrant != 0) entry["warrant"] = turn.warrant;
+    if (turn.follows_wipe) entry["follows_wipe"] = true;
     if (turn.holder.term == 0) continue;
     entry["upper"] = NodeId::upper(turn.holder.upper).name();
     entry["boot"] = text_of_id(turn.holder.boot);

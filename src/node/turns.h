@@ -59,6 +59,8 @@ struct Turn {
   LedgerNames refused = {};
   Adoption adoption = {};
   std::uint32_t warrant = 0;  ///< as protocol::Warrant
+  /// The site's first turn found the store empty, and the pool no longer new. It lasts.
+  bool follows_wipe = false;
 
   /// `ranpool pool accept`.
   void accept() { accepted = pages; }
@@ -89,11 +91,15 @@ class Turns {
 
   // For the upper node.
 
-  /// Whether the store has no turn at all, though the time for the pool's first start is over.
-  bool may_be_wiped(Nanos now) const {
+  /// Whether a site that has no turn may have lost it with the whole store: the time for the pool's first
+  /// start is over, and no site has one. For the pool's first sites it is enough that another has found it
+  /// so.
+  bool may_be_wiped(Nanos now, bool is_first_site) const {
     const std::scoped_lock lock(lock_);
-    return now > new_until_ && stored_ &&
-           std::ranges::all_of(*stored_, [](const auto& entry) { return entry.second.number == 0; });
+    if (now <= new_until_ || !stored_) return false;
+    return std::ranges::all_of(*stored_, [](const auto& entry) { return entry.second.number == 0; }) ||
+           (is_first_site &&
+            std::ranges::any_of(*stored_, [](const auto& entry) { return entry.second.follows_wipe; }));
   }
   /// As last read. Nothing until the store has answered in this life.
   std::optional<Turn> stored(int site) const {

@@ -40,7 +40,8 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
                                  .value = head.next_turn,
                                  .holder = holder_,
                                  .pages = pages,
-                                 .warrant = head.warrant}});
+                                 .warrant = head.warrant,
+                                 .follows_wipe = follows_wipe_ || from_.follows_wipe}});
     step_ = Step::kSwapping;
   }
   const std::uint64_t changes = turns.changes();
@@ -113,7 +114,10 @@ void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   if (!is_ours) head.behind = ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack;
   // Its own clock is unset until it serves.
   const Nanos host_time = context_.now + context_.host.host_clock_lead();
-  if (is_empty() && context_.host.turns().may_be_wiped(host_time)) {
+  const node::Members::Term term = context_.host.known_map().members().of(NodeId::site(ledger_.site()));
+  if (is_empty() && stored.number == 0 &&
+      context_.host.turns().may_be_wiped(host_time, term.since == 0 && !term.is_out)) {
+    follows_wipe_ = true;
     head.behind = Head::Behind::kBeganEmpty;
     context_.host.log(
         true,

@@ -52,6 +52,7 @@ class TurnTaker {
   bool is_wanted_ = true;
   bool has_turn_ = false;
   bool is_stale_ = false;
+  bool follows_wipe_ = false;
 };
 
 }  // namespace ranpool::upper

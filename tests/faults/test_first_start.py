@@ -27,6 +27,18 @@ class FirstStart(FaultTest):
         pool.accept()
         pool.expect("the page ends", lambda: not pool.pages())
 
+    def test_each_upper_node_of_a_wiped_pool_pages(self) -> None:
+        pool = self.serving(Pool(sites=2, uppers=2, etcd=True))
+        assert pool.etcd
+        pool.destroy(*pool.nodes)
+        pool.etcd.restore(None)
+        let_the_first_day_pass(pool)
+        pool.start(*pool.servers, *pool.sites, pool.upper)
+        pool.expect("the first pages", pool.pages)
+        pool.serve(50, pool.site)
+        pool.start()
+        pool.expect("so does the second", lambda: pool.uppers[1].metric("ledgers_behind"))
+
     def test_nodes_that_first_start_after_the_pools_first_day_do_not_page(self) -> None:
         pool = self.use(Pool(sites=2, uppers=2, etcd=True))
         pool.start(*pool.servers, pool.site, pool.upper)
