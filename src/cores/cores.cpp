@@ -17,6 +17,8 @@ constexpr double kMostSilence = 0.2;
 // A shard's packets end within this share of what is left, and delay the next slot's by this many slots.
 constexpr double kPacketsShare = 0.45;
 constexpr double kPacketsQueue = 0.2;
+// A slow host keeps no more of its time for a downlink that may not come, or it would grant nothing.
+constexpr double kMostForReceiving = 0.125;
 // A takeover lasts until the lost partner's sites have moved.
 constexpr int kTakeoverSlots = 8;
 // A block that is owed and has been refused for this many slots no longer waits for the margin.
@@ -59,7 +61,10 @@ void Cores::tick(Nanos now, Slot present, const Measurements& measured, Nanos la
                    {0, burst, burst, part(kSlotTime, kPacketsQueue)}, meter_.behind());
   const auto lanes = static_cast<int>(lanes_.size());
   unsold_ = part(window.early + window.usual, meter_.unsold_rate()) / lanes;
+  const double receiving = std::min(meter_.packet_price() * real(most_received_),
+                                    kMostForReceiving * meter_.host_rate() * kSlotTime);
   for (int lane = 0; lane < lanes; ++lane) {
+    lanes_[lane].keep_for_receiving(receiving / lanes);
     // The sum starts from what is really left undone, so that errors of estimate do not add up.
     Nanos unfinished = meter_.behind() / lanes - jobs_[lane][present].ended.get(present);
     for (Slot slot = present - host_.window / kSlotTime; slot < present; ++slot)

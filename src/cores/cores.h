@@ -56,6 +56,8 @@ class Cores {
   void expect(Slot slot, const Cost& more, const Claim& claim);
   void doubt(Slot slot, const Cost& more, int lane);
   void on_received(Slot slot, Nanos work);
+  /// The most of that in a slot, for the whole host.
+  void set_most_received(Nanos work) { most_received_ = work; }
 
   /// The uplink slot that the next two calls are about.
   void look_at(Slot slot);
@@ -94,6 +96,7 @@ class Cores {
   Accounts packet_accounts_;
   Ledger packets_;
   SlotRing<SlotCounter> spared_;
+  Nanos most_received_ = 0;
   Nanos unsold_ = 0;        ///< the work that a lane could do in a window beyond what is handed out
   Slot slot_ = 0;           ///< of `look_at`
   int lost_ = -1;           ///< the partner that is being taken over

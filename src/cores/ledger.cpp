@@ -66,7 +66,7 @@ Ledger::Both Ledger::supply(Slot slot, Nanos time) const {
   for (Slot at = slot; (at - slot) * kSlotTime < time; ++at) {
     const double part = part_within(at - slot, time);
     const Phase& usually = phase(at);
-    double received = usually.received;
+    double received = std::max(usually.received, kept_for_receiving_);
     double downlink = usually.downlink;
     if (at <= present_ + 1) {
       received = std::max(received, real(page(at).received.get(at)));

@@ -53,6 +53,9 @@ class Ledger {
   /// Once a slot. The last samples of `present` are coming in, and the cores do `rate` of work in a
   /// nanosecond. This shard is `backlog` behind the books, or ahead if that is negative.
   void advance(Slot present, Both rate, Window window, Nanos backlog);
+  /// A surge of the downlink is received before anything can refuse it, and after the uplink beside it has
+  /// been granted. So each slot keeps this much for it.
+  void keep_for_receiving(double work) { kept_for_receiving_ = work; }
   /// Whether a partner has just been lost, so that the margin is real work.
   void set_taking_over(bool is) { is_taking_over_ = is; }
 
@@ -174,6 +177,7 @@ class Ledger {
   Window window_;
   Both rate_{1, 1};
   Nanos largest_block_ = 0;
+  double kept_for_receiving_ = 0;
   bool is_taking_over_ = false;
   Slot present_ = slot_at(kLongAgo);
 

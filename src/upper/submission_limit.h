@@ -26,9 +26,7 @@ class SubmissionLimit {
     grow(settings);
   }
   void grow(const protocol::Settings& settings) {
-    part_ = std::min(protocol::PortShares(settings).submissions,
-                     protocol::bytes_crossing_in(settings.mtu, kTimePerCore) * settings.cores_per_server) *
-            settings.servers / (2 * settings.sites);
+    part_ = protocol::most_handed_in(settings) * settings.servers / (2 * settings.sites);
     sites_dealt_ = (settings.sites + settings.uppers - 1) / settings.uppers;
     servers_.resize(settings.servers);
     lately_.resize(settings.sites);
@@ -72,9 +70,6 @@ class SubmissionLimit {
   }
 
  private:
-  /// For receiving a slot's downlink, whose packets cost more than its bytes where the MTU is small.
-  static constexpr Nanos kTimePerCore = kSlotTime / 8;
-
   static constexpr std::int64_t kSlotsRemembered = 64;
 
   struct Server {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "node/readers.h"
+#include "protocol/packet_cost.h"
 
 namespace ranpool::server {
 namespace {
@@ -32,6 +33,11 @@ cores::Rhythm rhythm_of(const protocol::Settings& settings) {
   return rhythm;
 }
 
+std::int64_t peak_downlink_bytes(const protocol::Settings& settings) {
+  return std::int64_t{settings.carriers()} *
+         static_cast<std::int64_t>(phy::short_block_bytes(settings.prbs, phy::kMaxMcs, settings.dl_layers));
+}
+
 std::optional<Cause> unless(bool is_granted) {
   return is_granted ? std::nullopt : std::optional(Cause::kCores);
 }
@@ -54,6 +60,8 @@ ShardCores::ShardCores(const AdmissionSetup& setup)
 
 void ShardCores::grow(const AdmissionSetup& setup) {
   const protocol::Settings& settings = setup.settings;
+  cores_.set_most_received(
+      protocol::crossing(mtu_, std::min(protocol::most_handed_in(settings), peak_downlink_bytes(settings))));
   partners_.assign(settings.servers, {});
   sites_on_.assign(settings.servers, {});
   sites_ = 0;
