@@ -43,9 +43,10 @@ struct Accounts {
   }
 
   SlotRing<Page> pages;
-  std::deque<SlotRing<Exchange>> exchanges;    ///< `ours` by server, and `theirs` by failure domain
-  std::atomic<int> domains = 0;                ///< above the highest that has had any `theirs`
-  alignas(64) std::atomic<Nanos> backlog = 0;  ///< what slots that are over have really left undone
+  std::deque<SlotRing<Exchange>> exchanges;          ///< `ours` by server, and `theirs` by failure domain
+  std::atomic<Slot> starved_in = slot_at(kLongAgo);  ///< the last slot whose queue kept a starved block out
+  std::atomic<int> domains = 0;                      ///< above the highest that has had any `theirs`
+  alignas(64) std::atomic<Nanos> backlog = 0;        ///< what slots that are over have really left undone
 };
 
 struct Books {

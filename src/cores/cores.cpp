@@ -23,6 +23,8 @@ constexpr double kMostForReceiving = 0.125;
 constexpr int kTakeoverSlots = 8;
 // A block that is owed and has been refused for this many slots no longer waits for the margin.
 constexpr int kStarved = 16;
+// After this many, only blocks that are owed may queue, until it has gone.
+constexpr int kLongStarved = 32;
 // Starved blocks can leave a swamped host no slack at all. A carrier as starved goes if it takes no longer.
 constexpr double kCrumb = micros(30);
 
@@ -155,7 +157,10 @@ bool Cores::grant_uplink(const Cost& cost, const Claim& claim) {
   Ledger& lane = lanes_[claim.lane];
   if (has_starved(cost, claim)) {
     lane.add(work_of(cost, claim));
+  } else if (claim.owed_for < 0 && lane.must_drain() && lane.free() < 2 * cost.all()) {
+    return false;
   } else if (!fits_packets(cost, claim) || !lane.try_add(work_of(cost, claim))) {
+    if (claim.owed_for >= kLongStarved && lane.has_queue()) lane.note_starved();
     return false;
   }
   packets_.add(packets_of(cost, claim));

@@ -265,7 +265,10 @@ double Ledger::slack_before(Slot slot) const {
 
 Nanos Ledger::slack() const {
   const Both slack = slack_from(present_);
-  return static_cast<Nanos>(std::min(slack.usual + lent(), slack.crash));
+  // Work that is here comes before a downlink that may never be.
+  const double unused =
+      std::max(kept_for_receiving_ - phase(present_).received, 0.0) * real(window_.whole) / kSlotTime;
+  return static_cast<Nanos>(std::min(slack.usual + lent(), slack.crash) + unused);
 }
 
 double Ledger::lent() const { return kLent * rate_.usual * real(window_.whole - window_.usual); }

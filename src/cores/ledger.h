@@ -75,6 +75,12 @@ class Ledger {
     return page(slot_).redo.get(slot_) == 0 || demand(slot_, work).work.usual <= limit_.usual - left_.usual;
   }
   bool has_queue() const { return left_.usual > 0; }
+  /// The queue has kept a starved block out, so it must drain before that block comes again.
+  void note_starved() { accounts_.starved_in.store(slot_, std::memory_order_relaxed); }
+  bool must_drain() const {
+    const Slot since = slot_ - accounts_.starved_in.load(std::memory_order_relaxed);
+    return since >= 0 && since <= 2 * std::ssize(phases_);
+  }
   /// Whether any booked slot has a block.
   bool has_granted() const;
   bool fits(const Block& block) const { return page(slot_).uplink.get(slot_) <= most_before(block); }

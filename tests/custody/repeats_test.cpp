@@ -1,6 +1,7 @@
 // What holders send the upper node again, and how fast.
 #include "custody/whole_pool.h"
 #include "server/storage/repeat_pace.h"
+#include "support/open_bug.h"
 
 namespace ranpool::custody {
 namespace {
@@ -55,6 +56,17 @@ TEST_F(SentAgain, ABacklogPassesAPortThatLetsNoDatagramOfSeveralPacketsThrough) 
   stage.run_for(millis(100));
   EXPECT_EQ(delivered().size(), 100);
   EXPECT_EQ(held(), 0);
+}
+
+TEST_F(SentAgain, ABlockOfSeveralPacketsPassesThatPortToo) {
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return to != kUpper || packet.messages().size() <= 1500;
+  };
+  cell.add(slot_at(stage.now()) + 4, kUser, 0, 60, 20);
+  stage.run_for(millis(300));
+  ASSERT_EQ(cell.mark(kUser), 1);
+  const test::OpenBug open_bug("H1150");
+  EXPECT_EQ(delivered().size(), 1);
 }
 
 TEST(RepeatPace, KeepsAllServersWithinHalfOfThePortAndFallsWhileRepeatsAreLost) {

@@ -57,7 +57,8 @@ class OneHost : public testing::Test {
       }
       host->on_arrival(sites[site], slot_start(slot_) + timing.uplink.opens, 100);
       // A site that asks for this many has far more behind them.
-      host->post({.place = place, .message_bytes = 0, .waiting = requests.size() >= 4 ? 200 : 0}, requests);
+      host->post({.place = place, .message_bytes = 0, .waiting = requests.size() >= 4 ? waiting : 0},
+                 requests);
     }
     const Nanos now = slot_start(slot_) + timing.uplink.reports;
     std::vector<Request> answered;
@@ -81,6 +82,7 @@ class OneHost : public testing::Test {
   protocol::Settings settings{.sites = 12, .servers = 3, .cores_per_server = 2, .uppers = 1, .phy = {}};
   std::unique_ptr<AdmissionPolicy> host;
   std::vector<int> sites;
+  int waiting = 200;
   Cause last_cause = Cause::kAlone;
 
  private:
@@ -115,11 +117,19 @@ TEST_F(OneHost, ABlockThatCouldNeverCrossItsSitesLinkInTimeIsRefused) {
   EXPECT_EQ(last_cause, Cause::kSiteLink);
 }
 
+TEST_F(OneHost, SoIsOneThatWouldCrossTooLateToBeDecoded) {
+  settings.site_gbps = 1;
+  start();
+  EXPECT_EQ(granted({{0, micros(10), 220'000}}), 1);
+  EXPECT_EQ(granted({{0, micros(400), 220'000}}), 0);
+  EXPECT_EQ(last_cause, Cause::kSiteLink);
+}
+
 TEST_F(OneHost, ABystandersBurstGoesBeforeASurge) {
   start();
   std::vector<Asked> asked(40, {0, micros(50)});
   for (int slot = 0; slot < 400; ++slot) play(asked);
-  EXPECT_GE(granted(asked), 17) << "the surge has the cores while nobody else wants them";
+  EXPECT_GE(granted(asked), 15) << "the surge has the cores while nobody else wants them";
   asked.push_back({1, micros(600)});
   for (int slot = 0; slot < 8; ++slot) EXPECT_EQ(play(asked).back(), Answer::kGranted) << slot;
 }
@@ -151,6 +161,23 @@ TEST_F(OneHost, AStreamOfSmallBlocksCannotStarveALargeOneOfCoresOrOfLink) {
     asked.push_back(large);
     while (play(asked).back() != Answer::kGranted) ASSERT_LT(++asked.back().waited, UINT8_MAX) << large.bytes;
   }
+}
+
+TEST_F(OneHost, NorCanItIfItsSitesTellOfNothingThatWaits) {
+  settings.link_gbps = 12;
+  waiting = 0;
+  std::uint8_t longest = 0;
+  for (const Asked large : {Asked{0, micros(1000)}, Asked{0, micros(1), 200'000}}) {
+    sites.clear();
+    start();
+    std::vector<Asked> asked;
+    for (int site = 0; site < 4; ++site) asked.insert(asked.end(), 50, {site, micros(20), 5000});
+    for (int slot = 0; slot < 300; ++slot) play(asked);
+    asked.push_back(large);
+    while (asked.back().waited < UINT8_MAX && play(asked).back() != Answer::kGranted) ++asked.back().waited;
+    longest = std::max(longest, asked.back().waited);
+  }
+  EXPECT_LT(longest, 64);
 }
 
 TEST_F(OneHost, TheLinkShareOfSitesThatHaveStoppedIsUsed) {

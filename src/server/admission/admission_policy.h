@@ -52,7 +52,9 @@ class AdmissionPolicy {
   virtual void expect(const SiteSlot& /*place*/, Work /*more*/, Work /*unsure*/) {}
   /// Whether the host's port would make the slot late, unless a site is refused these bytes that a partner
   /// granted.
-  virtual bool overfills_port(Slot /*slot*/, std::int64_t /*bytes*/) { return false; }
+  virtual bool overfills_port(Slot /*slot*/, std::int64_t /*bytes*/, std::int64_t /*claim*/) { return false; }
+  /// Of the sites that partners have granted, on any shard, the one with the highest claim is spared.
+  virtual void claim_port(Slot /*slot*/, std::int64_t /*claim*/) {}
   /// Whether this host's own sites have been served.
   virtual bool is_settled(Slot /*slot*/, Nanos /*now*/) const { return true; }
   /// Answers for an offered block, which already has its link bytes. It is granted if it fits.

@@ -35,6 +35,7 @@ struct alignas(64) WindowPage {
 struct alignas(64) PortPage {
   SlotCounter own;
   SlotCounter partners;
+  SlotCounter claim;  ///< the highest of their sites'
   SlotCounter downlink;
   SlotCounter handed_in;  ///< by the upper layers, during the slot
 };

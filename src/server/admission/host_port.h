@@ -49,10 +49,11 @@ class HostPort {
     return (ahead == 0 && request.largest == 0) || ahead + theirs + request.work.bytes <= room_;
   }
   /// Each owner books only its own port, so several can overfill one standby's. They may have its spare part
-  /// too. With no queue it bears one site's `bytes` whatever their size, as their owner does.
-  bool is_overfull(Slot slot, std::int64_t bytes) {
+  /// too. With no queue it bears the first or only site's `bytes` whatever their size, as their owner does.
+  bool is_overfull(Slot slot, std::int64_t bytes, bool is_first) {
     look_at(slot);
-    return (queue_ > 0 || partners(slot) > bytes) && queue_ + own(slot) + partners(slot) > room_ + room_ / 4;
+    return (queue_ > 0 || (!is_first && partners(slot) > bytes)) &&
+           queue_ + own(slot) + partners(slot) > room_ + room_ / 4;
   }
   void take(const Request& request) {
     pages_[request.place.slot].own.add(request.place.slot, request.work.bytes);

@@ -20,7 +20,9 @@ class ShardCores {
   void on_queued(int lane, Slot slot, Nanos work) { cores_.on_queued(lane, slot, work); }
   void on_handed_in(Slot slot, std::int64_t bytes);
   void expect(const SiteSlot& place, Work more, Work unsure);
-  bool overfills_port(Slot slot, std::int64_t bytes) { return port_.is_overfull(slot, bytes); }
+  bool overfills_port(Slot slot, std::int64_t bytes, bool is_first) {
+    return port_.is_overfull(slot, bytes, is_first);
+  }
 
   /// The uplink slot that the next three calls are about.
   void look_at(Slot slot);

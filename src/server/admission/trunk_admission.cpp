@@ -189,11 +189,15 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
     bytes += request.bytes;
     if (bytes > settings_.site_gbps / 8 * kSlotTime * slots && &request != requests.data())
       request.refuse(Cause::kSiteLink);
-    // But not if it could never cross in time.
+    // But not if it could never cross and be decoded in time.
+    const double decoding =
+        cores_.meter().scale() *
+        static_cast<double>(std::max(request.serial, request.work.jobs / settings_.cores_per_server));
+    const double to_cross =
+        kSlotTime + std::max(static_cast<double>(timing_.last_result - timing_.samples_due) - decoding, 0.0);
     if (posting.direction == Direction::kUplink && !request.is_recovery &&
         8.0 * request.bytes / settings_.uplink_copies >
-            std::min(settings_.site_gbps, settings_.port_gbps) *
-                static_cast<double>(timing_.last_result - timing_.samples_due + kSlotTime))
+            std::min(settings_.site_gbps, settings_.port_gbps) * to_cross)
       request.refuse(settings_.site_gbps < settings_.port_gbps ? Cause::kSiteLink : Cause::kPort);
     queue.requests.push_back(request);
   }

@@ -31,7 +31,10 @@ class TrunkAdmission final : public AdmissionPolicy {
   void on_takeover(NodeId partner, bool is_lost) override { cores_.on_takeover(partner, is_lost); }
   void on_partners_plan(Slot slot) override;
   void expect(const SiteSlot& place, Work more, Work unsure) override { cores_.expect(place, more, unsure); }
-  bool overfills_port(Slot slot, std::int64_t bytes) override { return cores_.overfills_port(slot, bytes); }
+  bool overfills_port(Slot slot, std::int64_t bytes, std::int64_t claim) override {
+    return cores_.overfills_port(slot, bytes, books_.port[slot].claim.get(slot) == claim);
+  }
+  void claim_port(Slot slot, std::int64_t claim) override { books_.port[slot].claim.raise(slot, claim); }
   bool is_settled(Slot slot, Nanos now) const override;
   void take_offer(Request& request) override;
   void on_offer_failed(const Request& request) override { stretcher_.on_offer_failed(request); }

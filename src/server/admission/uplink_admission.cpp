@@ -46,6 +46,13 @@ phy::DecodeCost cost_with_combining(const phy::Config& config, const phy::Pusch&
   return cost;
 }
 
+// The sites that have waited longest are the last that a standby refuses.
+std::int64_t claim_to_port(const UplinkSlot& slot) {
+  std::int64_t waited = 0;
+  for (const Attempt& attempt : slot.attempts) waited = std::max<std::int64_t>(waited, attempt.entry.waited);
+  return (waited + 1) << 24 | static_cast<std::int64_t>(mix(slot.slot, slot.site->index) >> 40);
+}
+
 }  // namespace
 
 UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store)
@@ -295,9 +302,11 @@ void UplinkAdmission::on_load(NodeId partner, const protocol::SlotLoad& load) {
   const double share =
       std::min(static_cast<double>(packets + 1) / static_cast<double>(asked.packets + 1), 1.0);
   expect(*slot,
-         {std::max<Nanos>(load.jobs, told.jobs), packets, admission.is_barred ? 0 : (asked * share).bytes},
+         {std::max<Nanos>(load.jobs, told.jobs), packets,
+          admission.is_barred || packets == 0 ? 0 : (asked * share).bytes},
          true);
   admission.in_hand |= !slot->is_owner;
+  if (!slot->is_owner && admission.partners.bytes > 0) policy_.claim_port(slot->slot, claim_to_port(*slot));
 }
 
 // Each of the pair now answers what the other has not.
@@ -318,19 +327,14 @@ void UplinkAdmission::cover(UplinkSlot& slot) {
 }
 
 void UplinkAdmission::guard_port(Slot number) {
-  if (!policy_.overfills_port(number, 0)) return;
+  if (!policy_.overfills_port(number, 0, -1)) return;
   borne_.clear();
   slots_.for_each_in(number, [&](UplinkSlot& slot) {
     if (!slot.is_owner && slot.admission.partners.bytes > 0) borne_.push_back(&slot);
   });
-  // The sites that have waited longest are the last to be refused.
-  std::ranges::sort(borne_, {}, [&](const UplinkSlot* slot) {
-    std::uint8_t waited = 0;
-    for (const Attempt& attempt : slot->attempts) waited = std::max(waited, attempt.entry.waited);
-    return std::pair(waited, mix(number, slot->site->index));
-  });
+  std::ranges::sort(borne_, {}, [](const UplinkSlot* slot) { return claim_to_port(*slot); });
   for (UplinkSlot* slot : borne_) {
-    if (!policy_.overfills_port(number, slot->admission.partners.bytes)) return;
+    if (!policy_.overfills_port(number, slot->admission.partners.bytes, claim_to_port(*slot))) continue;
     // The cores keep their time, in case the site does not hear this.
     expect(*slot, {slot->admission.partners.jobs, slot->admission.partners.packets, 0}, slot->admission.told);
     slot->admission.in_hand = slot->admission.is_barred = true;
