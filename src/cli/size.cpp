@@ -131,6 +131,16 @@ ExitStatus status_of(const rig::Scenario& scenario, const sizing::Verdict& check
   return status;
 }
 
+void say_how_sure(const sizing::Answer& answer, Nanos run_length) {
+  // What 20 of 20 runs show.
+  constexpr double kUsualShare = 0.86;
+  const double share = answer.assured_share_in_every_hour();
+  fmt::print(stderr,
+             "With 95% confidence, this size holds in at least {:.0f}% of runs of {:g} s, in any hour.{}\n",
+             std::floor(100 * share), rig::seconds(run_length),
+             share < kUsualShare ? " It may be too small: raise --runs or --margin before you buy." : "");
+}
+
 struct Found {
   sizing::Answer answer;
   std::vector<int> boxes = {};
@@ -309,6 +319,7 @@ ExitStatus run_size(const Arguments& arguments) {
     rig::write_text(arguments.out / kSizedFile, rig::to_yaml(sizing::at_size(whole, *answer.size)));
     fmt::print(stderr, "Page: {}\n", (arguments.out / kPageFile).string());
   }
+  if (answer.check.held && !arguments.quick) say_how_sure(answer, scenario.duration);
   return status_of(scenario, answer.check);
 }
 

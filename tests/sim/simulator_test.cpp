@@ -96,6 +96,21 @@ TEST(Simulator, ModelsNoPhyThatItsTablesDoNotHoldFor) {
   }
 }
 
+// V1350.
+TEST(Simulator, ModelsOnlyOffsetsThatTheReceiverTakesOut) {
+  EXPECT_TRUE(models_phy(
+      parse_scenario("channel: {model: tdlb100, doppler_hz: 100, offset_hz: -200, delay_ns: 300}")));
+  EXPECT_TRUE(models_phy(parse_scenario("channel: {model: tdlb100, doppler_hz: 200}")));
+  for (const std::string setting : {"channel: {offset_hz: -201}", "channel: {delay_ns: -301}",
+                                    "channel: {offset_hz: 150, doppler_hz: 51}",
+                                    "channel: {model: tdlb100, doppler_hz: 101, offset_hz: 100}",
+                                    "channel: {model: tdlb100, doppler_hz: 201}",
+                                    "carrier: {scs_khz: 15, prbs: 52}\nchannel: {offset_hz: 101}"}) {
+    EXPECT_FALSE(models_phy(parse_scenario(setting))) << setting;
+    EXPECT_THROW(check_simulable(parse_scenario(setting, {"simulation.phy=modelled"})), InputError);
+  }
+}
+
 // Fewer blocks fail with more, and the table alone would make that cheaper.
 TEST(Simulator, MoreIterationsCostMoreTime) {
   const auto busy = [](const char* limit) -> double {

@@ -72,6 +72,39 @@ TEST(Day, HasTheLinkOfAnHourThatNoFactorReaches) {
   }
 }
 
+// V1353.
+TEST(Day, DealsTheSitesInEveryHourAsTheAnswerDoes) {
+  std::string rows;
+  for (int site = 0; site < 8; ++site) rows += fmt::format(R"(S{},a,100,{},40%,20%\n)", site, 3 * site);
+  const Day day = day_of(with_sheet(rows), {}, 0).value();
+  const Size size{3, 4, 100, 25};
+  const protocol::Settings answer = parse_scenario(to_yaml(at_size(day.pooled, size))).settings;
+  ASSERT_GT(day.others.size(), 12);
+  for (const Scenario& hour : day.others) {
+    const protocol::Settings played = with_a_loss(hour, size, 1).settings;
+    EXPECT_EQ(played.site_weights, answer.site_weights);
+    EXPECT_EQ(played.site_shards, answer.site_shards);
+  }
+}
+
+// V1354.
+TEST(Day, MoreRunsFindAnHourThatSeldomFailsAndSayHowSureTheyAre) {
+  const Options options{.carriers = 400, .site_gbps = 25};
+  const auto needing = [&](int seldom) -> Runs::Player {
+    return [&options, seldom](const Size& size, int run) {
+      const int cores = run % 10 == 5 ? seldom : 100;
+      return Trial{options.shapes.surviving_cores(size) >= cores && size.gbps >= 10, "too small", 50, 5};
+    };
+  };
+  Runs hard({needing(100), needing(150)}, 1);
+  EXPECT_GE(options.shapes.surviving_cores(find_size(hard, options).size.value()), 150);
+
+  Runs easy({needing(100), needing(100)}, 1);
+  const Answer answer = find_size(easy, options);
+  EXPECT_NEAR(answer.assured_share(), 0.951, 0.001);
+  EXPECT_NEAR(answer.assured_share_in_every_hour(), 0.861, 0.001);
+}
+
 // V291.
 TEST(HourlyLoads, TellNamesakesApartByTheirIds) {
   const Scenario scenario = parse_scenario(

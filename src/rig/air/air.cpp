@@ -40,10 +40,8 @@ class CarryingRadio final : public ru::Radio {
       // What stands for the samples has no symbols, and was all written with the first ones.
       if (section.from_symbol > 0) continue;
       Transmission sent = devices_.transmission(section.pusch);
-      if (config_.phy.kind == phy::Config::Kind::kLdpc) {
-        sent.snr_db =
-            phy::snr_at_adaptive_width(phy::adaptive_width(section.pusch), section.width, sent.snr_db);
-      }
+      sent.snr_db =
+          phy::snr_at_adaptive_width(phy::adaptive_width(section.pusch), section.width, sent.snr_db);
       phy::write_carried(section.pusch, sent.block,
                          LinkModel::of(section.pusch, config_.propagation)
                              .equivalent_snr_db(config_.seed, section.pusch, sent.snr_db),

@@ -291,12 +291,14 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
   const auto is_for_good = [&](const Fault& fault) {
     return uppers_.contains(fault.node) && fault.end == kNever;
   };
-  if (block.held_until == kNever && !user.is_over() && count_of(id.seq) >= user.cursor && run_.facts.live &&
-      std::ranges::any_of(run_.facts.faults, is_for_good)) {
+  const bool may_still_come =
+      block.held_until == kNever && !user.is_over() && count_of(id.seq) >= user.cursor;
+  if (may_still_come && run_.facts.live && std::ranges::any_of(run_.facts.faults, is_for_good)) {
     ++loss.awaiting_upper;
   }
   if (behind_an_unacked_block && user.ended == kNever) {
     ++findings_.blocks_behind_a_gap;
+    if (may_still_come) ++loss.awaiting_earlier_block;
     return broke(Rule::kTwoCopies, "acknowledged, but waits behind a block that never was");
   }
   for (const Rule rule : {Rule::kOneOutcome, Rule::kTwoCopies})

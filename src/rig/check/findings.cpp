@@ -59,6 +59,7 @@ void LossFindings::merge(const LossFindings& other) {
   with_every_copy += other.with_every_copy;
   unnamed += other.unnamed;
   awaiting_upper += other.awaiting_upper;
+  awaiting_earlier_block += other.awaiting_earlier_block;
   of_orphans += other.of_orphans;
   before_a_power_cut += other.before_a_power_cut;
   users += other.users;

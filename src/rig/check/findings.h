@@ -146,6 +146,9 @@ struct LossFindings {
   std::uint64_t unnamed = 0;  ///< lost in silence, or stuck
   /// Of those: a live server held them, and their upper node was stopped before them and never came back.
   std::uint64_t awaiting_upper = 0;
+  /// Of those too: a server that held them lived on, and an earlier block of their user was never
+  /// acknowledged.
+  std::uint64_t awaiting_earlier_block = 0;
   std::uint64_t of_orphans = 0;
   std::uint64_t before_a_power_cut = 0;
   std::uint64_t users = 0;

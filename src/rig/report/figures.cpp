@@ -30,6 +30,7 @@ Json loss_figures(const LossFindings& loss) {
           {"named_with_every_copy_gone", loss.with_every_copy},
           {"unnamed", loss.unnamed},
           {"awaiting_upper", loss.awaiting_upper},
+          {"awaiting_earlier_block", loss.awaiting_earlier_block},
           {"users", loss.users},
           {"users_cut_short", loss.users_cut_short},
           {"sites", loss.sites}};

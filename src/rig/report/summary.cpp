@@ -54,6 +54,13 @@ void add_loss(Page& page, const Json& loss) {
         "NOT DELIVERED: {} acknowledged blocks wait for an upper node that was stopped before its sites.",
         count(loss["blocks"])));
     page.line("Start the pool again, with its state and spools, and then stop the sites first.");
+  } else if (loss["blocks"] > 0 && loss["blocks"] == loss.value("awaiting_earlier_block", std::uint64_t{0})) {
+    page.line(fmt::format(
+        "NOT DELIVERED: {} acknowledged blocks wait behind earlier ones that were never acknowledged.",
+        count(loss["blocks"])));
+    page.line(
+        "Their users are stuck. If such a block cannot be decoded, harq.max_transmissions lets the rig give "
+        "it up.");
   } else if (loss["blocks"] > 0) {
     page.line(fmt::format("DATA LOST: {} acknowledged blocks, of {} users at {} sites, were not delivered.",
                           count(loss["blocks"]), count(loss["users"]), loss["sites"].size()));

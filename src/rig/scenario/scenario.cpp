@@ -11,6 +11,7 @@
 #include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/document.h"
 #include "rig/scenario/keys.h"
+#include "rig/scenario/model_limits.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
 #include "rig/scenario/upper_count.h"
@@ -119,11 +120,34 @@ void check_tdd(const Scenario& scenario, const Values& values) {
 }
 
 // At 15 kHz, 778 Hz turns the channel half a circle from one pilot symbol to the other.
-void check_offset(const Scenario& scenario, const Values& values) {
+void check_offset(const Scenario& scenario, const Values& values, bool is_new) {
   constexpr double kMostHz = 750;
-  if (scenario.settings.scs_khz == 15 && std::abs(scenario.propagation.offset_hz) > kMostHz) {
+  const Propagation& channel = scenario.propagation;
+  // Earlier releases did not count it, and what they stored must still start.
+  const double doppler_hz = is_new && channel.model == Propagation::Model::kFlat ? channel.doppler_hz : 0;
+  if (scenario.settings.scs_khz == 15 && std::abs(channel.offset_hz) + doppler_hz > kMostHz) {
     config::fail(values, {"channel.offset_hz"},
-                 fmt::format("the pilots of a 15 kHz carrier show an offset of up to {} Hz", kMostHz));
+                 fmt::format("the pilots of a 15 kHz carrier show an offset of up to {} Hz{}", kMostHz,
+                             doppler_hz > 0 ? ", and a flat channel adds its doppler_hz to it" : ""));
+  }
+}
+
+/// One of the tunable decoder's keys that is set though the decoder is another, or null.
+const char* idle_tuning(const phy::Config& phy) {
+  if (phy.kind == phy::Config::Kind::kTunable) return nullptr;
+  if (phy.us_per_block != phy::Config{}.us_per_block) return "decoder.us_per_block";
+  return phy.spread != phy::Config{}.spread ? "decoder.spread" : nullptr;
+}
+
+void refuse_what_the_decoder_ignores(const Scenario& scenario, const Values& values) {
+  // A file that names its decoder may keep the other's keys, as the schedules that `search` saves do.
+  if (const char* key = idle_tuning(scenario.settings.phy);
+      key != nullptr && !(values.at(key).from_file() && values.contains("decoder.kind")))
+    values.at(key).fail("it needs decoder.kind: tunable");
+  if (scenario.settings.phy.kind != phy::Config::Kind::kTunable) return;
+  if (const std::optional<ModelLimit> limit = beyond_the_model(scenario)) {
+    config::fail(values, {limit->key},
+                 fmt::format("{} needs decoder.kind: ldpc, since {}", limit->setting, limit->cause));
   }
 }
 
@@ -181,8 +205,9 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   if (use != Use::kToJudge) {
     config::check_timing(settings, document.values());
     check_decoder(scenario, document.values());
-    check_offset(scenario, document.values());
+    check_offset(scenario, document.values(), use == Use::kToFound);
   }
+  if (use == Use::kToFound) refuse_what_the_decoder_ignores(scenario, document.values());
   check_tdd(scenario, document.values());
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
@@ -251,6 +276,8 @@ Scenario load_users_scenario(const fs::path& file, const std::vector<std::string
                     "{} slots (20 ms, TS 38.213 11.1). It is played as written",
                     scenario.settings.tdd_pattern.size(), kTddCycle));
   }
+  if (const char* key = idle_tuning(scenario.settings.phy))
+    say(file, fmt::format("{} is left out, since decoder.kind is not tunable", key));
   if (scenario.traffic.trace_rows) say(scenario.traffic.trace, trace_reading(scenario));
   return scenario;
 }

@@ -5,10 +5,9 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "phy/carrying_phy.h"
-#include "phy/link_curve.h"
 #include "protocol/clock_check.h"
 #include "rig/assembly/assembly.h"
+#include "rig/scenario/model_limits.h"
 #include "rig/sim/timed_phy.h"
 
 namespace ranpool::rig::sim {
@@ -46,21 +45,9 @@ Nanos shortest_delay(const protocol::Settings& settings) {
 }  // namespace
 
 std::string why_not_modelled(const Scenario& scenario) {
-  const protocol::Settings& settings = scenario.settings;
-  if (scenario.time_samples)
-    return "radio.samples: time needs simulation.phy: real or auto, since a model has no waveform";
-  if (settings.fixed_width != 0 && settings.fixed_width < phy::kMinCombiningWidth) {
-    return fmt::format(
-        "a fronthaul.compression under {} bits needs simulation.phy: real or auto, since the model would "
-        "never pass the highest MCSs",
-        phy::kMinCombiningWidth);
-  }
-  if (!phy::is_as_measured(settings.phy)) {
-    return fmt::format(
-        "decoder.max_iterations needs simulation.phy: real or auto, since the model was measured with {}",
-        phy::Config{}.max_iterations);
-  }
-  return {};
+  const std::optional<ModelLimit> limit = beyond_the_model(scenario);
+  if (!limit) return {};
+  return fmt::format("{} needs simulation.phy: real or auto, since {}", limit->setting, limit->cause);
 }
 
 void check_simulable(const Scenario& scenario) {

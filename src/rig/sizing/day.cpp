@@ -120,6 +120,8 @@ std::vector<Scenario> hours_beyond(const Scenario& pooled, const std::vector<Hou
     const auto covers_it = [&](const Scenario& other) { return covers(other, then); };
     if (covers_it(pooled) || std::ranges::any_of(hours, covers_it)) continue;
     std::erase_if(hours, [&](const Scenario& other) { return covers(then, other); });
+    // A pool deals its sites once, and `pooled` is what the answer configures.
+    deal_sites(then, pooled.settings.site_weights);
     hours.push_back(std::move(then));
   }
   return hours;

@@ -40,7 +40,8 @@ Scenario sample_of(const Scenario& scenario, double cores) {
   sample.duration = kSampledTime;
   sample.settings.domains = 0;
   sample.time_samples = false;
-  sample.simulation.phy = Simulation::PhyMode::kModelled;
+  sample.simulation.phy =
+      sim::why_not_modelled(sample).empty() ? Simulation::PhyMode::kModelled : Simulation::PhyMode::kReal;
   return sample;
 }
 

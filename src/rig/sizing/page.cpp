@@ -64,6 +64,10 @@ std::string confidence_of(const Json& summary) {
       "So with 95% confidence it holds in at least {:.1f}% of such runs.</p>",
       confidence["held"].get<int>(), confidence["runs"].get<int>(), confidence["run_s"].get<double>(),
       100 * confidence["assured_share"].get<double>());
+  if (const Json& least = confidence["assured_share_in_every_hour"]; least < confidence["assured_share"]) {
+    html +=
+        fmt::format("<p>In the day's least sure hour, that share is {:.1f}%.</p>", 100 * least.get<double>());
+  }
   html += fmt::format(
       "<p>Over all of them, {:.2g}% of PRBs were refused and {:.2g}% of downlink slots were blank. The "
       "limits are {:g}% and {:g}%.</p>",

@@ -14,7 +14,7 @@ constexpr double kPrecision = 1.04;
 constexpr double kGrowth = 1.06;
 constexpr int kMostDoublings = 4;
 constexpr int kMostChecks = 12;
-constexpr int kRunsOfAnEasyLoad = 8;
+constexpr int kFewestRunsOfAnHour = 8;
 constexpr double kLeastGbps = 0.01;
 constexpr double kPlentyGbps = 100'000;
 constexpr double kPlentySiteGbps = 400;
@@ -36,6 +36,10 @@ double to_three_digits(double value) {
   const double scale = std::pow(10, std::max(0.0, 2 - std::floor(std::log10(value))));
   return std::round(value * scale) / scale;
 }
+
+double assured(int runs, int held) { return boost::math::binomial::find_lower_bound_on_p(runs, held, 0.05); }
+/// A quiet hour has so few blocks that chance spoils many of its runs.
+double assured_of_an_hour(const Verdict& hour) { return assured(hour.runs, hour.runs - hour.failures); }
 
 /// A small network spoils a few by chance.
 void count_spoilt_runs(Verdict& verdict) {
@@ -83,21 +87,25 @@ class Search {
   }
 
   /// Of the loads that were not searched, the one that a size which `held` falls most short of.
-  std::optional<int> missed_load(const Verdict& held) {
+  std::optional<int> missed_load(const Verdict& held, std::optional<Verdict>* least_sure = nullptr) {
     if (!held.held) return std::nullopt;
     Batch all = final_batch();
     // A crash refuses a little at any size, so the searched loads too may have had no room to spare.
     all.share_of_limits = std::clamp(2 * held.strain(), kFinalShareOfLimits, 1.0);
     all.may_fail = std::max(all.may_fail, held.failures);
     all.may_be_unsound = held.unsound;
-    // Most hours are far from the limits, which a few runs show.
-    Batch few{all.first, std::min(all.count, kRunsOfAnEasyLoad), 0, all.share_of_limits / 2, 0};
+    // Most hours are far from the limits, which a third of the runs show.
+    Batch few{all.first, std::min(all.count, std::max(all.count / 3, kFewestRunsOfAnHour)), 0,
+              all.share_of_limits / 2, 0};
     std::optional<int> missed;
     double most = -1;
     for (const int load : runs_.unsearched_loads()) {
       few.load = all.load = load;
-      if (runs_.judge(held.size, few).held) continue;
-      const Verdict verdict = judge("other hour", held.size, all);
+      Verdict verdict = runs_.judge(held.size, few);
+      if (!verdict.held) verdict = judge("other hour", held.size, all);
+      if (least_sure != nullptr &&
+          (!*least_sure || assured_of_an_hour(verdict) < assured_of_an_hour(**least_sure)))
+        *least_sure = verdict;
       if (verdict.held || verdict.strain() <= most) continue;
       most = verdict.strain();
       missed = load;
@@ -298,15 +306,17 @@ class Search {
 
 }  // namespace
 
-double Answer::assured_share() const {
-  return boost::math::binomial::find_lower_bound_on_p(check.runs, check.runs_held(), 0.05);
+double Answer::assured_share() const { return assured(check.runs, check.runs_held()); }
+
+double Answer::assured_share_in_every_hour() const {
+  return std::min(assured_share(), other_hour ? assured_of_an_hour(*other_hour) : 1);
 }
 
 Answer find_size(Runs& runs, const Options& options) {
   while (true) {
     Search search(runs, options);
     Answer found = search.answer();
-    std::optional<int> missed = search.missed_load(found.check);
+    std::optional<int> missed = search.missed_load(found.check, &found.other_hour);
     if (!missed && found.without_multicast) missed = search.missed_load(*found.without_multicast);
     if (!missed) {
       count_spoilt_runs(found.check);

@@ -55,9 +55,13 @@ struct Answer {
   /// The same for a fronthaul that copies nothing, so that sites send to each of their two servers. None
   /// unless `check` held.
   std::optional<Verdict> without_multicast;
+  /// Of the day's loads that were not searched, the runs of the one in which the size is least sure to hold.
+  std::optional<Verdict> other_hour;
 
   /// The share of runs that the size holds in is at least this, with 95% confidence.
   double assured_share() const;
+  /// The same for the least sure hour of the day. In `other_hour`, what no size can change does not count.
+  double assured_share_in_every_hour() const;
 };
 
 /// Bisects the cores and the link apart, to within 4%, for sizes that hold over a step's runs together: a

@@ -184,6 +184,7 @@ void mark_as_estimate(Json& summary, Nanos run_length) {
   summary["mode"] = "estimated";
   summary["confidence"]["run_s"] = seconds(run_length);
   summary["confidence"]["assured_share"] = 0.0;
+  summary["confidence"]["assured_share_in_every_hour"] = 0.0;
   summary["assumed"]["estimate"] =
       "the loss comes before the load, cores never stall, and of the "
       "events only surges are played";
@@ -196,7 +197,8 @@ Json summarise(const Scenario& scenario, const Options& options, const Answer& a
   Json confidence = {{"runs", check.runs},
                      {"held", check.runs_held()},
                      {"run_s", seconds(scenario.duration)},
-                     {"assured_share", answer.assured_share()}};
+                     {"assured_share", answer.assured_share()},
+                     {"assured_share_in_every_hour", answer.assured_share_in_every_hour()}};
   confidence["refused_prb_share"] = check.refused;
   confidence["downlink_blank_share"] = check.blank;
   if (check.spoilt > 0)

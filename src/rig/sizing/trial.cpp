@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "phy/carrying_phy.h"
+#include "protocol/placement.h"
 #include "rig/report/figures.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
@@ -25,6 +26,10 @@ Scenario checked(const Scenario& scenario) {
   Scenario read = parse_scenario(to_yaml(scenario));
   // No file has one site's part of a trace.
   if (!read.traffic.trace_rows) read.traffic.trace_rows = scenario.traffic.trace_rows;
+  // Nor has one the weights of another hour. Without a sheet there are no hours, and the seed ranks the
+  // sites.
+  if (!scenario.inventory.sites.empty() && !scenario.settings.site_weights.empty())
+    deal_sites(read, scenario.settings.site_weights);
   return read;
 }
 
@@ -193,6 +198,14 @@ bool has_peaks(const Scenario& scenario) {
   return scenario.traffic.trace_rows || std::ranges::any_of(scenario.events, is_a_surge);
 }
 
+void deal_sites(Scenario& scenario, const std::vector<double>& weights) {
+  protocol::Settings& settings = scenario.settings;
+  if (settings.site_weights == weights) return;
+  settings.site_weights = weights;
+  settings.site_shards.clear();
+  settings.site_shards = protocol::Placement(settings).shards();
+}
+
 Scenario at_size(const Scenario& scenario, const Size& size) {
   Scenario sized = scenario;
   resize(sized, size);
@@ -245,6 +258,7 @@ Scenario only_sites(const Scenario& scenario, const std::vector<int>& sites) {
   std::erase_if(part.events, [](const Event& event) { return event.sites.empty(); });
   part.settings.sites = count;
   part.settings.uppers = 1;
+  part.settings.site_weights.clear();
   return part;
 }
 

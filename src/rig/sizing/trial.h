@@ -69,6 +69,10 @@ Scenario to_be_sized(Scenario scenario, int fewest_servers, int most_cores);
 /// Whether it has a surge or a trace.
 bool has_peaks(const Scenario& scenario);
 
+/// Deals a sheet's sites to servers and shards by these weights, and not by its own loads. `at_size` and
+/// `with_a_loss` keep them.
+void deal_sites(Scenario& scenario, const std::vector<double>& weights);
+
 /// The scenario at this size, with the charge for large servers. Throws InputError if the size is not
 /// possible.
 Scenario at_size(const Scenario& scenario, const Size& size);

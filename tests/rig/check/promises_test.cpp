@@ -303,6 +303,17 @@ TEST_F(Promises, AStuckUsersAcknowledgedBlocksAreNotDelivered) {
   EXPECT_THAT(report.summary(), HasSubstr("user 9 block 1: never acknowledged"));
 }
 
+// V1355.
+TEST_F(Promises, AStuckUsersBlocksAreCalledLostOnlyOnceTheirHoldersAreGone) {
+  end(20, 9, 1, End::kRefused);
+  save(21, 9, 2);
+  ack(21, 9, 2);
+  EXPECT_THAT(check().summary(), testing::StartsWith("NOT DELIVERED: 1 acknowledged"));
+  EXPECT_EQ(check().exit_status, 1);
+  for (const int holder : {0, 1}) kill(holder, millis(40));
+  EXPECT_THAT(check().summary(), testing::StartsWith("DATA LOST"));
+}
+
 TEST_F(Promises, ClockOffsetsAreTakenOut) {
   constexpr Nanos kOffset = micros(700);
   server(1).set_clock_offset(kOffset);

@@ -41,7 +41,8 @@ function addVerdict(grid, { name, report }) {
   const card = add(grid, "section", comparing ? "card" : "card wide");
   const { loss } = report;
   if (loss?.blocks > 0 && isComplete(report)) {
-    add(card, "p", "verdict bad", `Data lost: ${whole(loss.blocks)} acknowledged blocks, of ${whole(loss.users)} users at ` +
+    const waits = [loss.awaiting_upper, loss.awaiting_earlier_block].includes(loss.blocks);
+    add(card, "p", "verdict bad", `${waits ? "Still waiting" : "Data lost"}: ${whole(loss.blocks)} acknowledged blocks, of ${whole(loss.users)} users at ` +
       `${loss.sites.length} sites, were not delivered. The application was told of ${whole(loss.named)}.`);
   }
   if (loss?.users_cut_short > 0 && isComplete(report)) {
