@@ -152,7 +152,8 @@ std::vector<std::string> other_limits(
     const Network& network, const sizing::Answer& answer, sizing::Runs& runs, int draws,
     const std::function<sizing::Trial(const rig::Scenario&, int load)>& play_load) {
   const std::optional<sizing::Verdict> failed = answer.check.held ? answer.cores.too_small : answer.check;
-  if (!failed) return {};
+  // Runs that no size can mend are not strained, so any change would seem to make them hold.
+  if (!failed || failed->note == failed->why_spoilt) return {};
   const int run = failed->worst % draws;
   const sizing::Trial worst = runs.play(failed->size, run);
   const rig::Scenario& scenario = network.pooled.at(worst.load);

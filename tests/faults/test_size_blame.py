@@ -38,6 +38,14 @@ class SizeBlame(FaultTest):
             raise HarnessError("the network needs more than the least servers")
         self.assertNotEqual(answer["limits"]["pool_cores"]["by"], "cores")
 
+    def test_size_does_not_blame_the_deadline_for_failed_first_tries(self) -> None:
+        """V1356."""
+        noisy = FOUR_SITES + "carrier: {prbs: 51, antennas: 2, ul_layers: 2}\n"
+        noisy += "traffic: {uplink_load: 0.3}\nfronthaul: {compression: 5}\n"
+        _, answer = size(write("net.yaml", noisy), "--runs", 3)
+        self.assertIn("first tries failed", answer["confidence"]["failure"])
+        self.assertEqual(answer["other_limits"], [])
+
     def test_size_finds_a_pool_of_slow_cores(self) -> None:
         slow = "sites: 2\ncarriers_per_site: 3\ncarrier: {antennas: 4, tdd: DDDSU}\n"
         slow += "traffic: {uplink_load: 0.05, site_skew: 0}\nsimulation: {slowdown: 2}\n"
