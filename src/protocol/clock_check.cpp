@@ -196,7 +196,7 @@ bool ClockCheck::on_datagram(const node::Datagram& datagram) {
 }
 
 void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
-  if (has_no_say(datagram.envelope.from) || pong.asker != context_.boot || asked_ == kNever ||
+  if (has_no_say(datagram.envelope.from) || pong.asker != context_.boot ||
       !is_plausible(slot_at(pong.arrived)) || !is_plausible(slot_at(pong.asked)) ||
       !is_plausible(slot_at(pong.host_lead))) {
     return;
@@ -205,8 +205,10 @@ void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
                        pong.arrived - pong.asked, AirClock::is_set(pong.arrived), pong};
   // A replay, or a clock that jumped in between.
   if (!is_near(answer.doubt())) return;
+  if (context_.is_server(answer.id) && answer.is_set && answer.least < kSlotTime)
+    confirmed_at_ = std::max(confirmed_at_, pong.asked);
   // A node that has no time takes the answers to earlier rounds too, or a slow path would never give it one.
-  if (is_set() && pong.asked != asked_) return;
+  if (asked_ == kNever || (is_set() && pong.asked != asked_)) return;
   const bool is_from_site = answer.id.kind() == NodeKind::kSite;
   if (is_site_ || is_from_site) {
     note(answer);

@@ -67,7 +67,16 @@ class UnprovenExceptions(FaultTest):
 
     @open_bug("W846")
     def test_paused_machine_is_told_nothing_and_airs_at_most_one_slot(self) -> None:
-        pool = self.serving(Pool())
+        self.pause_with_all_clocks(self.serving(Pool()))
+
+    def test_machine_that_may_pause_airs_at_most_one_old_slot(self) -> None:
+        pool = self.serving(Pool(settings={"radio.may_pause": "true"}))
+        self.pause_with_all_clocks(pool)
+        pool.kill(pool.servers[0])
+        since = now()
+        pool.expect("it airs on", lambda: pool.site.count("air", since=since) > 200)
+
+    def pause_with_all_clocks(self, pool: Pool) -> None:
         site, frozen = pool.site, 0.0
         for _ in range(5):
             pool.pause(site)
