@@ -33,7 +33,7 @@ A process that has just started knows no sender's newest. Its own clock tells it
 | A site moves the time | [S551](bugs/S551-one-site-moves-the-time.md) |
 | has refused samples decoded | [S557](bugs/S557-refused-samples-are-decoded.md) |
 | fills held memory; fills the arenas | [S558](bugs/S558-one-site-fills-held-memory.md), [T559](bugs/T559-soft-state-fills-a-shard.md) |
-| hides a queue | [S567](bugs/S567-one-site-hides-a-queue.md), open |
+| hides a queue | [S567](bugs/S567-one-site-hides-a-queue.md), open for a server with under three sites |
 | holds up a drain | [H560](bugs/H560-a-site-holds-up-a-drain.md) |
 | grows the map; forces writes | [S553](bugs/S553-a-site-fills-the-store.md) |
 | unseats its upper node | [S552](bugs/S552-one-sites-term.md) |

@@ -9,6 +9,20 @@ A virtual machine that is paused with all its clocks hands its radio old slots f
 
 This holds for any program. So a lease, a ping before each slot, or a clock outside the machine only moves the last read. With none of those, the same argument covers each slot until a datagram from after the pause has come.
 
-A round trip before each slot would cut the stale slots from a few to one. It was not built. It would not keep the promise, and one lost answer would blank a slot.
-
 Only what lies outside the machine can refuse. `transmit` gives the radio the slot's whole number for that, and the bits are the right ones for that number.
+
+## A round trip before each slot
+
+That cuts the stale slots to one. With `radio.may_pause`, a site pings two servers after each gate, and airs the next slot only if one has answered and is under a slot ahead. These figures are from a trial of the same rule:
+
+| Run | Without | With |
+| --- | --- | --- |
+| `small`, `surge-link`, simulated: blank slots | none | none |
+| `crash`, simulated: blank of 26,898 | 5 | 5 |
+| `small` for 0.5 s, simulated: the pool's busy time | 0.62 s | 0.64 s |
+| `small` with 50 km of fibre, simulated: blank slots | none | all |
+| One live site, stretched 10 times on an overloaded host, twice: slots that did not air | 1.4%, 1.2% | 1.3%, 2.5% |
+
+From 20 km of fibre an answer may not be back within a slot. The site then allows as many slots as the round trip takes, and that many can be stale.
+
+It is off by default. A site on a real machine would pay for nothing, and any stall of both servers for 300 us would blank a slot that had arrived. Its cost at true time was not measured.

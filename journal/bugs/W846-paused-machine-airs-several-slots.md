@@ -8,6 +8,6 @@
 
 **Cause.** Both trust a clock that stood still. Only the slot or call that was under way is beyond help.
 
-**Fix.** None was tried, for lack of time. A site could air each slot only after an answer to a question that it asked since the last.
+**Fix, in part.** With `radio.may_pause`, a site airs each slot only after [an answer](../paused-machines.md) to a question that it asked since the last. It stays open without that setting, and for a paused upper node's calls, for which nothing was tried.
 
-**Test.** `faults.paused_machine_is_told_nothing_and_airs_at_most_one_slot`, which is marked.
+**Test.** `faults.machine_that_may_pause_airs_at_most_one_old_slot` and `ru.Paused.*`. `faults.paused_machine_is_told_nothing_and_airs_at_most_one_slot` is marked.

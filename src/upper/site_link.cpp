@@ -54,7 +54,7 @@ void SiteLink::greet(bool asks_for_run) {
 bool SiteLink::on_relay(NodeId server, const Relay& relay, Bytes block) {
   // One that this node does not know yet will remind it of the block.
   const NodeId other = context_.is_server(relay.other_holder) ? relay.other_holder : NodeId();
-  if (!is_own(relay.block.block()) || (other != relay.other_holder && !context_.may_be_behind()))
+  if (!can_list(relay.block.block()) || (other != relay.other_holder && !context_.may_be_behind()))
     return false;
   // A holder keeps relaying only while it hears from this node.
   Outbox& outbox = servers_.to(server, index());
@@ -246,6 +246,10 @@ void SiteLink::answer(Phase phase) {
 void SiteLink::on_start(RunId run, const RunStart& start, const PairNotice& notice) {
   const Phase phase = notice.phase;
   const bool is_known = run == ledger_.head().present;
+  // Each fresh run takes a generation.
+  if (phase == Phase::kFresh && !is_known &&
+      !is_released(std::max(start.least, ledger_.head().base + 1), context_.now))
+    return;
   // A sealed run is a replay, unless its successor has gone and it has the address again. It then has to be
   // told what became of its users, and to seal anew.
   if (is_sealed(run) && this->run() != 0 && silence() < kSilentSlots) return;

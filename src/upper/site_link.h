@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/generation_limit.h"
 #include "protocol/limit_messages.h"
 #include "protocol/write_ration.h"
 #include "upper/alarm.h"
@@ -78,8 +79,12 @@ class SiteLink {
   void on_echo(const protocol::RollEcho& echo);
   void on_seal();
   void on_stray(const protocol::CopyId& block);
-  bool is_own(const protocol::BlockId& block) const {
+  bool can_list(const protocol::BlockId& block) const {
     return ledger_.has_place(block.user) && can_end(block.seq);
+  }
+  /// For the site's own word. A holder has checked the rest by its clock.
+  bool is_own(const protocol::BlockId& block) const {
+    return can_list(block) && protocol::is_released(generation_of(block.seq), context_.now);
   }
   bool is_present() const { return run() != 0 && run() == ledger_.head().present; }
   bool is_sealed(RunId id) const { return ledger_.run(id) != nullptr && ledger_.run(id)->is_sealed; }

@@ -2,6 +2,7 @@
 
 #include "history/digest.h"
 #include "protocol/block_check.h"
+#include "protocol/generation_limit.h"
 #include "protocol/ledger_messages.h"
 
 namespace ranpool::server {
@@ -79,8 +80,8 @@ void Store::announce(HeldBlock& block, std::uint64_t digest) {
 }
 
 HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited) {
-  // No upper node takes such a number, so it would be held for ever.
-  if (!can_end(copy.block.seq)) {
+  // It would be held for ever, or use up its place's numbers.
+  if (!can_end(copy.block.seq) || !protocol::is_released(generation_of(copy.block.seq), context_.now)) {
     context_.count(node::Counter::bad_messages);
     return nullptr;
   }

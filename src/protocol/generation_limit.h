@@ -1,0 +1,20 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ranpool::protocol {
+
+/// Whether a site may name that generation yet.
+///
+/// Generations only rise, and a site is rightly ahead of a restored ledger, so its word cannot be checked.
+/// But the upper half comes into use only as the pool's time passes, over 17 years. So a stolen key leaves
+/// some.
+constexpr bool is_released(Generation generation, Nanos now) {
+  constexpr Nanos kEach = millis(4000);
+  return generation <= generation_of(~Seq{0}) / 2 + std::max<Nanos>(now, 0) / kEach;
+}
+
+}  // namespace ranpool::protocol
