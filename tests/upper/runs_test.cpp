@@ -312,6 +312,15 @@ TEST_F(Runs, AFullLedgerForgetsItsLowestNumbersAndFlagsThem) {
   EXPECT_EQ(delivered().size(), most + 10);
 }
 
+TEST_F(Runs, AFullLedgerRepeatsNoBlock) {
+  stage.logging = false;
+  begin(kSecondRun, Phase::kFresh);
+  for (Seq seq = 0; seq < stage.application.most_entries() + 10; ++seq) release_of(kFirstRun + seq % 2, seq);
+  release_of(kFirstRun, 0);
+  const test::OpenBug bug("W1304");
+  EXPECT_THAT(stage.application.late, IsEmpty());
+}
+
 TEST_F(Runs, AStopLeavesBlocksUnsyncedIfTheyWaitAndTheirSiteStopsToo) {
   release(1);
   pass(millis(4));
