@@ -58,7 +58,7 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
   for (const std::string name : {"failed", "refused", "missed", "delivered"}) {
     EXPECT_EQ(total(name + "_total"), report["uplink"][name].get<double>()) << name;
   }
-  EXPECT_EQ(total("missed_by_cause_total") + total("refused_for_no_answer_total"),
+  EXPECT_EQ(total("missed_by_cause_total").value() + total("refused_for_no_answer_total").value(),
             report["uplink"]["missed"].get<double>());
   for (const std::string name :
        {"rx_on_time", "rx_early", "rx_late", "rejected_datagrams", "unsent_datagrams"}) {
