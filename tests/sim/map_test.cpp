@@ -39,7 +39,9 @@ TEST(PoolEvents, ARemovalWaitsForTheNodesOwnWordThatItHasDrained) {
       {at_s: 0.02, do: pool, change: remove, nodes: [server-3]})"));
   EXPECT_EQ(term_at(simulator, millis(49), kUpper), Term{});
   EXPECT_EQ(simulator.counter(kServer, Counter::map_unreachable), 1);
-  EXPECT_EQ(term_at(simulator, millis(100), kUpper), (Term{true, 3}));
+  const Term term = term_at(simulator, millis(100), kUpper);
+  EXPECT_NE(term.drained.boot, 0U);
+  EXPECT_EQ(term, (Term{.is_out = true, .since = 3, .drained = term.drained}));
   EXPECT_EQ(simulator.counter(kServer, Counter::out_of_service), 1);
   expect_kept(simulator);
 }
