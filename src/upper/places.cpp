@@ -150,8 +150,16 @@ void Places::announce_all(Generation generation) {
   }
 }
 
+void Places::list(Name name) {
+  const auto& [user, generation] = name;
+  if (const auto standing = ledger_.standing(user, generation); standing && !standing->is_listed)
+    ledger_.note(
+        {.kind = Span::Kind::kVacant, .user = user, .first = standing->cursor, .next = standing->cursor});
+}
+
 void Places::vacate(Name name, Seq left_at) {
   const UserId user = name.first;
+  if (find(name) != nullptr) list(name);
   Generation next = std::max(top(user), name.second + 1);
   // The run may have that one already, if this is for a replay of its old mark.
   if (const Stream* stream = find({user, next});
@@ -307,11 +315,7 @@ Generation Places::orphan_all(Generation least) {
     its.claim.reset();
     for (auto stream = its.streams.begin(); stream != its.streams.end();) {
       const Generation generation = (stream++)->first;
-      // So that a later life ends it.
-      if (const auto standing = ledger_.standing(user, generation); standing && !standing->is_listed) {
-        ledger_.note(
-            {.kind = Span::Kind::kVacant, .user = user, .first = standing->cursor, .next = standing->cursor});
-      }
+      list({user, generation});
       orphan({user, generation});
     }
   }

@@ -130,6 +130,8 @@ class Places {
   /// Null if the run's user is over.
   Stream* claim(const protocol::Splice& mark);
   Stream* take_mark(const protocol::Splice& mark, Seq until);
+  /// Before a user that may have sent nothing becomes an orphan, so that a later life ends it.
+  void list(Name name);
   /// Offers the present run a user after that one.
   void vacate(Name name, Seq left_at = 0);
   void set_claim(UserId user, const Claim& claim);
