@@ -8,7 +8,7 @@ A crashed site's next run must still serve while its upper node is away, so serv
 | Unsettle a run when a new copy of it comes | A trial made seeds 41017024 and 91206741 page. But the block still comes after its end, and none may come at all. Kept as a second line |
 | Servers check the map: removed sites and retired folders | A trial took one schedule's late blocks from 296 to 0. It misses a site that is added again, a clone with the same folder, and a server whose map is old. Kept for removed sites |
 | Servers refuse generations below the ledger's base | On paper. It needs no byte in a plan, but a clone's users carry on in their generations |
-| A lease from the upper node or the store | On paper. It is complete, and stops every cell when they are away |
+| A lease from the upper node or the store | It stops every cell when both are away. [Added later](leases.md) |
 | **A number that the ledger gives, and a site keeps through crashes** | Built |
 
 **The rules.**

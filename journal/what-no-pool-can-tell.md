@@ -20,7 +20,7 @@ Then all three are destroyed. In C they were destroyed when the cut began, and a
 
 If they are reconnected first, their blocks come as recovered, even after a settled end: in C that end was right. A store that has gone back, and a replaced upper node that cannot reach the store, tell the servers what they would tell them in A, so they count as a cut.
 
-**Verdict: fails.** The three could refuse in both A and B, by the lease that is named above. This is open as [L840](bugs/L840-given-up-site-is-served-beyond-a-cut.md) and [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
+**Verdict: fails.** The three could refuse in both A and B, by the lease that is named above. [A lease](leases.md) has mended [L840](bugs/L840-given-up-site-is-served-beyond-a-cut.md). The rest is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
 
 ## A second host of a server that nobody who is left has heard
 
@@ -42,7 +42,7 @@ State that is put back as files is [told apart](bugs/L406-old-state-serves-at-on
 
 The pool goes on from a backup, or from an empty ledger. In history A the ledger that was given up had ended a user, and its site had not yet been told. In B it had not ended that user. The new ledger and the site are the same in both, and in B the user rightly goes on. So it does in A. If the operator later adopts the first ledger again, that gets blocks after its end, and `RanpoolLedgerBehind` pages.
 
-**Verdict: fails.** The pool knows of the `adopt` in both, and could end the user in both. This is open as [W843](bugs/W843-adopted-ledger-serves-an-ended-user.md).
+**Verdict: fails.** The pool knows of the `adopt` in both, and could end the user in both. This is mended as [W843](bugs/W843-adopted-ledger-serves-an-ended-user.md).
 
 ## Every disk and the store are lost
 

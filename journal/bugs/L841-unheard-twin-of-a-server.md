@@ -2,12 +2,14 @@
 
 **Status:** open
 
-**Found by** a model that checked [the proofs](../what-no-pool-can-tell.md).
+**Found by** a model that checked [the proofs](../what-no-pool-can-tell.md), and then by the search, at `ledger` seeds 81016052 and 81085376.
 
-**How it showed.** Only on paper. Two plays on real processes, with a copy of a server's disk, lost 60 and 52 blocks, and both paged. Why they paged was not traced.
+**How it showed.** In simulation, a server's old host gets its address back for 60 ms while the upper node is down. It is destroyed, and so are the site's memory and the other holder's. The new host comes back in the same boot, and nothing pages. Two plays on real processes both paged.
 
-**Cause.** A site takes ACKs from a boot that no ledger has recorded, and the first host then passes for its witness. The third assumption of the guarantees excuses that. It asks more than in 0.7.0, since the later host must now reach the store.
+**Cause.** By reading, a site takes ACKs from a boot that no ledger has recorded, and the other host then passes for its witness. That host takes a new life only once it has heard nobody for 100 ms.
 
-**Fix.** None was tried, for lack of time. A site could refuse such a boot, so that a restarted server waits for the upper node.
+**Fix.** None.
 
-**Test.** None that shows it.
+**Tried.** A server that knows its folder to be retired acknowledged nothing. Seed 81016052 still lost its blocks, and three other schedules left a site without uplink, so that was undone. On paper, a site could refuse every boot that the roll lacks. A server that restarts while the upper node is away could then hold nothing. Left to try: each boot enters the store before it serves, and is a witness only if it was the last to.
+
+**Test.** `search.Search.ALossPagesThoughAServersOtherHostHeldTheBlocks` is marked as open.

@@ -8,6 +8,8 @@
 
 **Cause.** The word that [tells old state apart](L406-old-state-serves-at-once.md) goes back too, and the upper node trusts the site alone.
 
-**Fix.** None was tried, for lack of time. The pool could page whenever both holders are lost while the upper node is away, or acknowledge nothing meanwhile.
+**Fix.** None.
+
+**Tried.** A site's word settled no earlier run. The marked test then passed, but only because its stand-in restarts the site. A real snapshot goes on in the same run, and would still hide the loss. By reading, it would also page after every crash of a whole pool, which loses nothing. So that was undone. A full fix has to page whenever two domains restart while a site is unheard, or acknowledge nothing without the upper node.
 
 **Test.** `faults.site_is_put_back_with_its_memory`, which is marked.

@@ -2,12 +2,24 @@
 
 **Status:** open
 
-**Found by** the search (`--kinds ledger`), at seeds 79112674 and 79115352, in 38,922 schedules.
+**Found by** the search (`--kinds ledger`).
 
-**How it showed.** In the first, a site and two servers were replaced within 4 ms, the servers from copies of their disks, and the old three went on serving each other. In the second, a replaced upper node that was cut from the store ended a user in its own ledger, and its replacement served that user again. The blocks came as recovered, and none was lost.
+**How it showed.** Two hosts run under one name on the two sides of a cut, and a block comes as recovered after its user's settled end.
 
-**Cause.** In the first, the roll had moved to one new server before the site was replaced, so only one domain seemed harmed. Neither old server heard of the [warrant](../warrants.md)'s end. That breaks the second assumption of the guarantees. In the second, the end was in a ledger that had been given up.
+| Seeds | What happens | State |
+| --- | --- | --- |
+| 79112674, 81004869, 81013509, 81034357, 81035537 | The roll moves to a server's new host while the site still uses the old one | They pass now |
+| 79115352 | A replaced upper node ends a user, and its ledger is adopted again | It passes now |
+| 81033545, 81057060 | Two servers' old hosts serve a site's old host | Open |
+| 81031148 | The same with copies of their disks, and the hosts are then destroyed. Nothing pages | Open |
+| 81064485, 81082390 | An upper node that is cut from the store takes a site for removed, and ends its new users. A copy of it serves them meanwhile | Open |
 
-**Fix.** None. [What no pool can tell](../what-no-pool-can-tell.md) says why both need a lease from the store, without which nodes would stop. The witness has no excuse for them, since an excuse could hide a real bug.
+Only 81064485 was traced. The other rows are read from the schedules' events.
 
-**Test.** `search.Search.ASettledEndIsFinalThoughReplacedNodesServeEachOther`, which is marked as open.
+**Cause.** An old host serves until [its lease](../leases.md) ends, and an old upper node renews that lease. The roll and settled ends do not wait for it.
+
+**Fix, in part.** A roll tells the site each server's boot, and the site takes no ACK from a server that it hears in a boot which the roll has left behind. A site that missed that roll, or has restarted since, does not know.
+
+**Tried on paper.** Waiting out the lease before the roll moves, and a lease from the store alone. [Leases](../leases.md) has their prices.
+
+**Test.** `search.Seeds/ReplacedNodesServeEachOther.*` and `tests/search/fixed/former-boot-*.yaml` for the part that is mended. `search.Search.ASettledEndIsFinalThoughEachServerHasTwoHosts` is marked as open.

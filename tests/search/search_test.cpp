@@ -404,6 +404,10 @@ TEST(Search, ASettledEndIsFinalThoughEachServerHasTwoHosts) {
   expect_open_bug("W415", "two-hosts-of-each-server.yaml", "handed over a block after a settled end");
 }
 
+TEST(Search, ALossPagesThoughAServersOtherHostHeldTheBlocks) {
+  expect_open_bug("L841", "old-host-holds-the-last-blocks.yaml", "lost a block in silence");
+}
+
 TEST(Search, ARepairThatIsStuckIsStillReported) {
   Coverage coverage;
   const std::optional<Failure> failure =

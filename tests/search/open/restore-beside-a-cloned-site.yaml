@@ -1,0 +1,105 @@
+seed: 81035258
+time_scale: 1
+duration_s: 0.119319
+sites: 2
+carriers_per_site: 1
+cells: |
+  site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util,scs_khz,duplex,ul_layers,dl_layers,block_check
+  "site-0",24,2,15,0.07950021185312783,0,15,FDD,2,4,crc
+  "site-1",15,1,15,0.12049978814687218,0,15,FDD,1,3,pool
+carrier:
+  prbs: 24
+  users: 1
+  antennas: 2
+  scs_khz: 15
+  ul_layers: 2
+  dl_layers: 4
+  block_check: crc
+  tdd: DSUUU
+radio:
+  combining: pool
+  hands_over: slots
+  kept_mb: 1
+  samples: frequency
+harq:
+  deadline_us: 2000
+  plan_lead_slots: 2
+  soft_state_ms: 100
+  processes: 16
+  max_transmissions: 4
+downlink:
+  lead_slots: 3
+  advance_us: 50
+pool:
+  servers: 3
+  cores_per_server: 2
+  shards: auto
+  domains: hosts
+  uppers: 2
+  policy: pooled
+  port_gbps: 100
+  silence_us: 200
+  held_mb: 256
+  sharing: true
+  soft_state: samples
+  placement: load
+spool:
+  mb: off
+  after_ms: 5
+  bound_ms: 50
+history:
+  mb: auto
+decoder:
+  kind: ldpc
+  max_iterations: 8
+  us_per_block: 15
+  spread: 0.3
+fronthaul:
+  gbps: 200
+  site_gbps: 25
+  distance_km: 15
+  mtu: 9000
+  transport: udp
+  vlan: none
+  priority: 0
+  pacing: true
+  compression: adaptive
+  buffer_kb: 1024
+cells_read: {site: "site", prbs: "prbs", antennas: "antennas", fibre_km: "fibre_km", ul_prb_util: "ul_prb_util", dl_prb_util: "dl_prb_util", scs_khz: "scs_khz", duplex: "duplex", ul_layers: "ul_layers", dl_layers: "dl_layers", block_check: "block_check"}
+channel:
+  model: flat
+  doppler_hz: 0
+  offset_hz: 0
+  delay_ns: 0
+disk:
+  delay_ms: 0
+  errors: 0
+traffic:
+  uplink_load: 0.09526927965841413
+  downlink_load: 0
+  site_skew: 0.6
+  user_skew: 1
+  small_share: 0.2
+  whole_pdsch_share: 0
+  burst_slots: 8
+  snr_db: [5, 28]
+  target_bler: 0.3
+  user_stay_s: 0.054586
+  file_user: 0
+  file_prbs: 16
+simulation:
+  phy: modelled
+  mac: rig
+  shared_storage: true
+  ends: witness
+  bundles: true
+  core_stalls: false
+  slowdown: 1
+  sized_for_cores: none
+  stalls_per_s: 0
+  stall_us: 3000
+planted_bug: none
+events:
+  - {at_s: 0.011394, do: replace, then: visit, shares: false, reaches_map: false, node: site-1, state: old, age_s: 0.015817, for_s: 0.101187}
+  - {at_s: 0.063839, do: partition, nodes: [server-0], one_way: false, for_s: 0.129902}
+  - {at_s: 0.105154, do: restore, node: upper-1, age_s: 0.034912, for_s: 0.006442}
