@@ -54,7 +54,10 @@ CHANGES: dict[str, tuple[str, ...]] = {
     "harq.processes": ("2",),
     "harq.max_transmissions": ("1",),
     "harq.plan_lead_slots": ("4",),
-    "harq.soft_state_ms": ("10", "events=[{at_s: 0.01, do: partition, nodes: [site-0, site-1, site-2], for_s: 0.02}]"),
+    "harq.soft_state_ms": (
+        "10",
+        "events=[{at_s: 0.01, do: partition, nodes: [site-0, site-1, site-2], for_s: 0.02}]",
+    ),
     "downlink.lead_slots": ("5",),
     "downlink.advance_us": ("900",),
     "pool.servers": ("3",),
@@ -109,11 +112,15 @@ CHANGES: dict[str, tuple[str, ...]] = {
     "simulation.stall_us": ("500", "simulation.stalls_per_s=50"),
     "disk.delay_ms": ("50", *UPPER_AWAY),
     "disk.errors": ("0.9", *UPPER_AWAY),
-    "planted_bug": ("no_third_copy", "spool.mb=off", "events=[{at_s: 0.02, do: reboot, node: servers, for_s: 0.005}]"),
+    "planted_bug": (
+        "no_third_copy",
+        "spool.mb=off",
+        "events=[{at_s: 0.02, do: reboot, node: servers, for_s: 0.005}]",
+    ),
 }
 # A simulation has no wall clock, network card or node that is started by hand.
 FOR_LIVE_NODES = {"time_scale": "3", "history.mb": "off", "fronthaul.vlan": "5", "fronthaul.priority": "5"}
-# tests/sim/fapi_test.cpp and tests/sizing have these. The first must change no figure, and `size` reads the second.
+# Neither is meant to change a figure. tests/sim/fapi_test.cpp and tests/sizing have them.
 TESTED_ELSEWHERE = {"simulation.mac", "simulation.sized_for_cores"}
 
 BEYOND_THE_MODEL = {
@@ -128,7 +135,7 @@ TUNING = {"decoder.us_per_block", "decoder.spread"}
 
 class ScenarioKeys(FaultTest):
     def figures(self, *overrides: str) -> object:
-        """What was measured, without the settings that a report repeats. None if the last override is refused."""
+        """What was measured, without any setting. None if the last override is refused."""
         shutil.rmtree("out", ignore_errors=True)
         ran = try_simulate("net.yaml", *overrides)
         if ran.status == REFUSED:
@@ -150,7 +157,9 @@ class ScenarioKeys(FaultTest):
         before = {context: self.figures(phy, *context) for context in {each[1:] for each in CHANGES.values()}}
         self.assertNotIn(None, before.values())
         self.assertEqual(self.figures(phy), before[()], "two runs differ with no change")
-        after = {key: self.figures(phy, *context, f"{key}={value}") for key, (value, *context) in CHANGES.items()}
+        after = {
+            key: self.figures(phy, *context, f"{key}={value}") for key, (value, *context) in CHANGES.items()
+        }
         self.assertEqual([key for key in CHANGES if after[key] == before[CHANGES[key][1:]]], [], "no effect")
         # A simulation has no keys, so all that `pool.dus` does there is to forbid the shared storage.
         self.assertEqual({key for key in CHANGES if after[key] is None}, to_be_refused | {"pool.dus"})
@@ -168,7 +177,9 @@ class ScenarioKeys(FaultTest):
         def configured(override: str) -> list[str]:
             shutil.rmtree("pool", ignore_errors=True)
             ranpool("configure", write("net.yaml", NETWORK), "--out", "pool", "--set", override)
-            text = "".join(Path("pool", name).read_text(encoding="utf-8") for name in ("pool.yaml", "network.yaml"))
+            text = "".join(
+                Path("pool", name).read_text(encoding="utf-8") for name in ("pool.yaml", "network.yaml")
+            )
             return [line.strip() for line in text.splitlines()]
 
         for key, value in FOR_LIVE_NODES.items():
