@@ -127,6 +127,21 @@ TEST_F(RealDecoding, SoftStateOutlivesAPassThatLeftNoCopyHere) {
   EXPECT_EQ(retransmit(kSlot + 32), End::kAcked);
 }
 
+TEST_F(RealDecoding, ARestartedOwnerGetsSoftStateThatItAsksForJustAfterTheDeadline) {
+  cell.on_air = [](const auto& /*block*/, auto& /*bytes*/, double& snr_db) { snr_db = 7; };
+  cell.add(kSlot, kUser, 0, 40);
+  const Nanos deadline = stage.settings.deadline_of(kSlot);
+  const Slot soonest = slot_at(deadline) + stage.settings.plan_lead_slots;
+  fake::set_transmission(cell.add(soonest, kUser, 0, 40), 1);
+  stage.run_until(deadline - 2 * kSlotTime);
+  stage.start(kOwner);
+  stage.run_until(deadline - 1);
+  // It reads the plan and the Fetch before its next turn.
+  stage.stall(kStandby, deadline + stage.settings.fibre_delay + micros(110));
+  EXPECT_EQ(end_of(soonest), End::kAcked);
+  EXPECT_EQ(stage.host(kOwner).combines.at(0).held, 1);
+}
+
 protocol::Settings four_with_ldpc() {
   protocol::Settings settings = with_ldpc();
   settings.sites = settings.servers = 4;

@@ -146,8 +146,8 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   const bool is_only_kept = !is_in_window(header.slot, context.now);
   if (is_only_kept && (!is_in_window(header.slot, datagram.arrived) || header.slot < site.planned))
     return nullptr;
-  // This plan may have the retransmissions of slots that a stall has left open.
-  if (context.now - datagram.arrived > kUsualDoubt) close_until(datagram.arrived);
+  // This plan may have the retransmissions of slots that no turn has closed yet.
+  close_until(datagram.arrived);
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {
     return slot.run == header.run && slot.site_boot == datagram.envelope.boot ? &slot : nullptr;
