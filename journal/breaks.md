@@ -29,7 +29,7 @@ These are 93 drawn surges with 113 crashes. Each row has the changes above it.
 | --- | --- | --- |
 | None | 27.25% | 6 |
 | Breaks and the short read | 27.29% | 6 |
-| T3's three fixes of soft state | 27.29% | 1 |
+| T3's first three fixes of soft state | 27.29% | 1 |
 | Those of T854, H762 and T215 | 27.24% | 3 |
 
 With cores that stall 30 times a second, 19 of 1,809 soft buffers were lost before T3's fixes, and none of 1,740 after. With blocks in parts it was 94 of 389, and then 3 of 335.
