@@ -34,3 +34,17 @@ One of the four schedules is `swamped-server-starves-downlink.yaml`, so a small 
 | any block after 4 refusals, owed or not | 22 | 10 |
 | the same after 8, and a starved block's parts take 30% of W | 20 | 18 |
 | the same with 45% | 18 | 24 |
+
+**In 0.7.1.** One more cause is mended. Small blocks could keep a queue standing, so a large one waited 255 slots. After 32, the host now lets that queue drain (`server.OneHost.NorCanItIfItsSitesTellOfNothingThatWaits`).
+
+The marked schedule is worse: it left a site unserved on 11 of 96 seeds, and on 18 since servers keep time for the downlink. Its sites get a part in about 25 slots, and its users leave after 21 ms, so many never end a block. These were tried on the same seeds:
+
+| trial | seeds with a site unserved |
+| --- | --- |
+| A block that has begun stays owed until its last part | 14 |
+| The same, with twice the guaranteed share of the cores | 6 |
+| Four times that share, with the first or without | 8 |
+| No starved block skips the cores' test, and no room is kept for it | 73 |
+
+None mends it, so none landed, and a starved block still skips the margin for a crash. Narrowing `most_block_prbs` by the decoder's cost was not tried. The settings do not know a host's speed, so it would refuse PDUs that small servers now decode.
+The TDD pool with four users stuck was not played again, since its seed was not kept.

@@ -6,6 +6,6 @@
 
 **Cause.** A site's oldest block, and a slot's first at a port, went whatever its size.
 
-**Fix.** A block whose samples alone could not arrive before its last useful result is refused, for `site_link` or `port`. The bound leaves no time for decoding, so a slightly smaller block can still be late.
+**Fix.** A block whose samples alone could not arrive before its last useful result is refused, for `site_link` or `port`. The bound left no time for decoding until [T1152](T1152-block-just-under-the-links-bound.md).
 
 **Test.** `server.OneHost.ABlockThatCouldNeverCrossItsSitesLinkInTimeIsRefused`.

@@ -1,6 +1,6 @@
 # T2: promise 5 breaks in some surges and overloads
 
-**Status:** open: far fewer slots are late, but a crash in a surge still breaks the promise in a few drawn schedules
+**Status:** open: a surge of the downlink is now bounded and has time kept for it, but a flood of plans and a few crashes are still late
 
 **Found by** models that searched 0.3.0's simulator and played it at true time.
 
@@ -51,7 +51,7 @@ The figures above are from before [the cores' test was rewritten](../one-demand-
 
 Three peak cells that overload their pair of Zen 3 servers have [1.5 to 3% of slots late](../idle-cores-and-late-surges.md#live) at true time. Most of those [begin at the rig's site](../wide-blocks-and-stretched-windows.md#why-peak-cells-are-late).
 
-**Test.** `cases.sim-admit-late-in-a-tdd-surge`, which is marked as open.
+**Test.** `cases.sim-admit-late-in-a-tdd-surge` and `upper.SubmissionsInSmallPackets.*` for the downlink. `cases.sim-admit-plans-of-many-sites` is marked as open.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
 On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.
@@ -66,3 +66,6 @@ On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_b
 - An admission that did not land: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.
 
 Under `DDDSU`, 5 of 500 fresh surges were late, and 2 still are after [nine more causes](../idle-cores-and-late-surges.md#why-surges-were-late) were mended.
+
+**In 0.7.1.** The upper node's bound counted bytes and not packets, and servers kept time only for the downlink of the last slots. [Both are mended](../bounds-at-the-sender.md), which took the late ones of 1,000 drawn surges from five to one.
+Seed 7301915 still has about 900 late slots: 500 sites on 12 cores each have a least burst of 16 plan entries, which nothing bounds in sum. Seed 330000126 still misses one block of a dead server as a rack dies. Seeds 6001927, 6002122, 993000966, 7101927 and 7301735 pass, though the draws have changed since they failed.

@@ -1,6 +1,6 @@
 # T4: after a lasting fall of the link's rate, every burst is late again
 
-**Status:** open: later bursts are on time. No pool could keep promise 5 through the fall itself, but this one is late for longer than it must be
+**Status:** open: the slots that were granted before the fall could show are late, which no pool could help. If the downlink queues first, a few later ones are late too
 
 **Found by** a model that stressed the servers of 0.3.0.
 
@@ -14,9 +14,18 @@
 90 carrier-slots of those four are late, and promise 5 allows 30 in the whole run. Only a pool that never used more of a link than it might fall to could do better. The plans of the next ten slots wait in the same queue, and are never answered (320 late).
 The last 68 come 10 ms after the fall, when the rate, which is cut by steps, overshoots once.
 
-**Test.** `cases.sim-server-link-stays-slow` and `server.GovernedLink.ALullDoesNotPassForARecovery`. For the fall itself, `sim-server-link-falls-on-time` is marked as open, with 98.4% on time (simulated).
+**Test.** `cases.sim-server-link-stays-slow` and `server.GovernedLink.ALullDoesNotPassForARecovery`. For the fall itself, see below.
 
 **Cost.** If the link recovers in a lull, the next burst is partly refused for its first slots.
 
 **Tried.** A ceiling on the rate, just above what the link had delivered, was rejected on paper. Only the uplink is measured, so after a stall a pool with little uplink would have shed its downlink for good.
 Steps twice as large behind a long queue, against the overshoot, helped on four seeds of seven. A link that dipped for 5 ms then had up to 33% refused, against 3%.
+
+**In 0.7.1.** A site refuses an unanswered attempt at its slot's end, and a link that was found slow is granted at most a third more than it delivered. See [the design](../bounds-at-the-sender.md).
+On eight seeds the late slots fell from between 261 and 868 to between 52 and 94 (simulated). On five seeds that were traced, each is of slots 199 to 203 and was granted.
+
+Slot 199's samples are the first to leave after the fall, as slot 200 starts. The plans of slots 199 to 202 have left by then. That of slot 203 leaves a slot later, before a server has had a whole slot of slow round trips, and one slow packet may be a stall.
+So the old test, which allowed 30 late slots, could not pass. `sim.LinkFall.OnlySlotsThatWereGrantedBeforeItCouldShowAreLate` allows none outside those five, and `cases.sim-server-link-falls-on-time` at most 90 in all. `ru.Latch.NothingIsSentWithoutAGrantFromThePairInTime` has the site's part.
+
+**What is left.** With the fall at slot 40, three of 22 seeds are late again about 20 slots later, with 1, 4 and 105 slots. In the last, the downlink's queue stopped the grants before the uplink had filled the link. The uplink then delivered more than it had behind that queue, which passes for a recovery.
+Trusting a recovery only at twice the rate mended that seed. But it took the refusals after a stall of the switch from 8.6% to 12.5%, and left the other two. `sim.LinkFall.NoLaterSlotIsLateThoughTheDownlinkQueuedFirst` is marked.
