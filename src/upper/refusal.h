@@ -22,16 +22,20 @@ class Refusal {
   bool note_failure(node::Term term, const Words& words, Slot now, bool is_stall) {
     // A node may resume each time, and fail only later.
     if (now - at_ > rest_ + 2 * kLongestTruce) failures_ = stalls_ = 0;
-    if (failures_ == 0) since_ = now;
+    // The time for which it has served since is taken off.
+    const Slot served = stands() ? 0 : now - ended_;
+    failing_for_ = failures_ == 0 ? 0 : std::max<Slot>(failing_for_ + (now - at_ - served) - served, 0);
     // Each try writes to the store, which may keep every revision. So they grow rare: under 500 in a year.
-    rest_ = std::max(is_stall ? patience() : 0, (now - since_) / 32);
+    rest_ = std::max(is_stall ? patience() : 0, failing_for_ / 32);
     doublings_ = std::min(failures_++, kMostDoublings);
     stalls_ += is_stall ? 1 : 0;
     at_ = now;
     words_ = words;
     return std::exchange(term_, term) == 0;
   }
-  void end() { term_ = 0; }
+  void end(Slot now) {
+    if (std::exchange(term_, 0) != 0) ended_ = now;
+  }
 
   bool stands() const { return term_ != 0; }
   bool is_of(node::Term term) const { return term_ == term; }
@@ -60,8 +64,9 @@ class Refusal {
   node::Term term_ = 0;  ///< in which it failed
   Words words_;
   Slot at_ = 0;
-  Slot since_ = 0;  ///< the first of these failures
-  Slot rest_ = 0;   ///< the least pause. After a stall, the other nodes thus come first
+  Slot ended_ = 0;
+  Slot failing_for_ = 0;
+  Slot rest_ = 0;  ///< the least pause. After a stall, the other nodes thus come first
   int failures_ = 0;
   int doublings_ = 0;
   int stalls_ = 0;

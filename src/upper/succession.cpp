@@ -277,7 +277,7 @@ void Succession::advance(Seat& seat) {
   const Slot next = slot_at(context_.now - context_.timing.submitted) + 1;
   const bool is_planned = last != self() && attendance_.is_present(last);
   seat.serve(is_planned || seat.sends(next) ? next + kHandoverSlots : next);
-  its.refusal.end();
+  its.refusal.end(boots_.now());
   announce_at_ = announce_gap_ = 0;
   if (last == self()) return;
   context_.count(is_planned ? Counter::sites_moved_in : Counter::sites_taken_over);

@@ -188,6 +188,16 @@ TEST_F(Heirs, TheSmallSideOfASplitTakesNoSiteFromANodeThatCannotShowATurn) {
   EXPECT_EQ(after(millis(1000), Counter::sites_taken_over)[1], 0);
 }
 
+TEST(Refusal, PassingErrorsLeadToNoLongPause) {
+  constexpr Slot kSecond = slot_at(millis(1000));
+  Refusal refusal;
+  for (Slot now = 0; now < kSecond * 86'400; now += 240 * kSecond) {
+    refusal.note_failure(1, {}, now, false);
+    ASSERT_FALSE(refusal.bars({}, now + 2 * kSecond, false)) << now;
+    refusal.end(now + 2 * kSecond);
+  }
+}
+
 TEST(Refusal, TriesGrowRareWhileAFailureLasts) {
   constexpr Slot kSecond = slot_at(millis(1000));
   Refusal refusal;
