@@ -5,6 +5,7 @@ from pathlib import Path
 
 from harness import FaultTest, Pool, now, open_bug
 from harness.host import overwrite
+from test_upper_failover import STORAGE
 
 
 def expect_no_silent_loss(pool: Pool) -> None:
@@ -23,6 +24,24 @@ class UnprovenExceptions(FaultTest):
         pool.command("remove", *side, "--force")
         pool.until("its users end", lambda: pool.upper.count("end"))
         self.assertFalse(pool.allow_service(0.4, 1, pool.site), "an ended user got an ACK")
+
+    @open_bug("L1004")
+    def test_page_is_accepted_for_a_site_that_is_cut_off_with_its_upper_node(self) -> None:
+        pool = Pool(servers=5, sites=2, uppers=2, etcd=True)
+        for upper in pool.uppers:
+            upper.turn(shared=STORAGE)
+        pool.site.turn(load=0.05)
+        pool.sites[1].turn(load=0.05)
+        self.serving(pool)
+        first, second = pool.uppers
+        pool.until("each has its site", lambda: all(one.metric("sites_serving") == 1 for one in pool.uppers))
+        side = [pool.site, *pool.servers[:2], first]
+        pool.cut_from_etcd(*side)
+        pool.cut(side, [node for node in pool.nodes if node not in side])
+        pool.until("the other pages", lambda: second.metric("runs_in_doubt"))
+        pool.accept()
+        pool.until("the page clears", lambda: not second.metric("runs_in_doubt"))
+        self.assertFalse(pool.allow_service(0.4, 1, pool.site), "it got an ACK after its page had cleared")
 
     @open_bug("L842")
     def test_site_is_put_back_with_its_memory(self) -> None:
