@@ -63,3 +63,5 @@ The figures above are from when zeros passed on the evidence of their parity. A 
 | Never pass zeros | Chosen. It is a tie like the others, and it deletes the test of parity |
 
 Read as an uplink MAC PDU, zeros are CCCH messages whose every field is zero, with no padding subheader. So only test programs send them. The rig's devices and the examples that upload files put a length first. The plain codec still decodes zeros.
+
+The same benchmark now passes no wrong block of the 960,000 sparse ones whose UCI differs, where 40 passed before.
