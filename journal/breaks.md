@@ -33,3 +33,5 @@ These are 93 drawn surges with 113 crashes. Each row has the changes above it.
 | Those of T854, H762 and T215 | 27.24% | 3 |
 
 With cores that stall 30 times a second, 19 of 1,809 soft buffers were lost before T3's fixes, and none of 1,740 after. With blocks in parts it was 94 of 389, and then 3 of 335.
+
+Carriers a core were not measured: the simulated search did not end on a swamped host. Live, each break reads the clock and each shard's flag, which the simulator does not charge.
