@@ -5,7 +5,7 @@
 While a node is over 20 ms from its host's clock, it writes `NODE.lead` each second. The file has that lead, and the pool's time 5 s from then. It counts only while the node's clock is unset.
 
 - A server or an upper node believes one site whose time lies between its host's and that plus the lead. A majority of sites, or another node of the office, comes first.
-- If nobody has the time, each host advises the later of its own and the saved time, but no more than its own plus the lead. Sites take the median, as before.
+- If nobody has the time, each host advises the later of its own and the saved time, but no more than its own plus the lead. Sites take the median, but [never less than their own advice](bugs/W1103-older-leads-outvote-a-site.md).
 - A site with such a file waits 16 rounds of pings, about 24 ms, before it does that. The servers can find a site that has kept the time meanwhile.
 
 | Option | Verdict |

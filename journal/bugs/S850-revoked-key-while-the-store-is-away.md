@@ -14,4 +14,6 @@ The wait ends as soon as it reads the store or hears one such peer. A server alr
 
 **Test.** `faults.server_that_missed_a_revocation_refuses_that_key_without_the_store` and `servers_that_missed_a_revocation_serve_no_site_until_they_are_told`.
 
+**A wrong guess.** The first fix only ignored the sites. In two plays of five, the revoked site still aired up to seven slots, which the upper node had handed in just before its answer. A server now ignores upper nodes too until it knows.
+
 **Cost.** Two new messages. A DU's upper node cannot tell, so with `pool.dus`, servers that all restart while etcd is away wait for it.

@@ -339,6 +339,9 @@ bool ClockCheck::take_the_time() {
   std::optional<Nanos> lead = is_site_ ? median_of_set(&Witness::lead) : lead_by_sites();
   if (is_site_ && !lead) lead = lead_by_hosts();
   if (!lead) return false;
+  // The others may have stopped sooner. If they do not follow, it stands still, and airs no slot twice.
+  if (const Nanos own = advised_lead(); is_site_ && own > host_lead_ && saved_ && own > *lead + kNear)
+    lead = own;
   if (!is_near(*lead - host_lead_)) context_.count(Counter::clock_moves);
   has_taken_time_ = join(*lead);
   return true;
@@ -440,10 +443,10 @@ bool ClockCheck::follow_majority() {
     lead = std::clamp(lead, std::min<Nanos>(second_.most, 0), std::max<Nanos>(second_.least, 0));
   if (rounds_far_ahead_ == kRoundsUntilOutvoted) {
     context_.host.log(
-        true,
-        fmt::format("{} is {:.3f} s ahead of its servers, which follow no single site. It stands still until "
-                    "they have caught up. After a reboot of its host, it would start at their time",
-                    context_.self.name(), static_cast<double>(-lead) / 1e9));
+        true, fmt::format(
+                  "{} is {:.3f} s ahead of its servers, which follow no single site. It stands still until "
+                  "they have caught up. Without its .lead file, it would start at their time after a reboot",
+                  context_.self.name(), static_cast<double>(-lead) / 1e9));
   }
   if (context_.is_server(context_.self) && voters() < kLeastHosts && lead < -kStride && is_near(lead)) {
     ticks_ = slot_at(kPeriod - kBetweenStrides);

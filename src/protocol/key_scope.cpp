@@ -115,7 +115,8 @@ bool KeyScope::exchange(Context& context, const node::Datagram& datagram) {
     asked = context.now;
     reply(context, datagram.envelope, [&](Outbox& outbox) { outbox.add(AskRevoked{context.boot}); });
   }
-  return false;
+  // Its downlink would leave under a key that may be revoked.
+  return datagram.envelope.from.kind() == NodeKind::kUpper && !revocations_->are_known;
 }
 
 }  // namespace ranpool::protocol

@@ -16,7 +16,7 @@ class KeyScope {
 
   /// Before anything else is made of the datagram.
   bool covers(Context& context, const node::Datagram& datagram) const;
-  /// For one from a present start. Returns whether it was about revocations, and so is not for the node.
+  /// For one from a present start. Returns whether it is not for the node to read.
   bool exchange(Context& context, const node::Datagram& datagram);
 
  private:

@@ -1,6 +1,6 @@
 """The pool's time never goes back while one node still has it."""
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, now
 
 
 class LastClock(FaultTest):
@@ -42,3 +42,14 @@ class LastClock(FaultTest):
             (node.folder / f"{node.name}.lead").unlink(missing_ok=True)
         pool.start(*office)
         pool.expect("the site says why it waits", lambda: "ahead of its servers" in pool.site.log())
+
+    def test_hosts_that_lost_power_sooner_take_no_site_back(self) -> None:
+        pool = self.ahead_of_its_hosts(Pool(servers=5, sites=2))
+        pool.power_off(*pool.servers[:3])
+        pool.allow(1)
+        pool.stop(*pool.running())
+        pool.power_off(*pool.nodes)
+        last, since = max(air.slot for air in pool.site.records("air")), now()
+        pool.start()
+        pool.expect("it airs again", lambda: pool.site.count("air", since=since))
+        self.assertGreater(min(air.slot for air in pool.site.records("air", since=since)), last)
