@@ -16,6 +16,6 @@ While a node is over 20 ms from its host's clock, it writes `NODE.lead` each sec
 | Save the time always | rejected. It would sync each second in every pool, for the case in which all hosts' clocks go back while all are off |
 | The lead and the time, only while they differ | chosen |
 
-**What is left.** A host that loses power within a second of a step has not saved it. If all hosts do, the pool starts at their time. The simulator saves at the instant of a crash, so it does not play that.
+**What is left.** A host that loses power within a second of a step has not saved it. If all hosts do, the pool starts at their time. In the simulator that window is 5 ms.
 
 **A wrong guess.** The first live test of a whole reboot hung. Its hosts had been stepped to before slot 0, so every node slept until then. A saved time after slot 0 now ends that sleep.

@@ -55,11 +55,22 @@ void Machine::start() {
   arm_timer();
 }
 
+// A real node saves it each second, with a margin.
+void Machine::save_lead() {
+  if (alive_ && now() >= lead_saved_from_ && node::AirClock::is_set(clock()))
+    last_lead_ = protocol::ClockCheck::lead_to_save(-host_clock_lead(), clock());
+}
+
+void Machine::shift_clock(Nanos by) {
+  constexpr Nanos kToSave = millis(5);
+  save_lead();
+  host_offset_ += by;
+  lead_saved_from_ = now() + kToSave;
+}
+
 // The node itself goes at the next start, since a tap may kill a machine in the middle of its sending.
 void Machine::kill() {
-  // A real node saves it each second, with a margin.
-  if (const Nanos lead = -host_clock_lead(); alive_ && node::AirClock::is_set(clock()))
-    last_lead_ = protocol::ClockCheck::lead_to_save(lead, clock());
+  save_lead();
   alive_ = paused_ = false;
   ++epoch_;
   alarm_ = kNever;

@@ -47,7 +47,7 @@ class Machine : public Actor, public Process, protected node::Host {
   void pause() override;
   void resume() override;
   /// Steps its host's clock.
-  void shift_clock(Nanos by) { host_offset_ += by; }
+  void shift_clock(Nanos by);
   StateFolder state_folder() const { return {life_, disk_.snapshot(), folder_, world_.map.saved_version()}; }
   /// For a dead machine: its host comes back with this.
   void reboot(const StateFolder& found);
@@ -119,6 +119,7 @@ class Machine : public Actor, public Process, protected node::Host {
   void happen(Happening& happening) final;
   void receive(Arrival arrival);
   void arm_timer();
+  void save_lead();
 
   World world_;
   NodeId id_;
@@ -145,6 +146,7 @@ class Machine : public Actor, public Process, protected node::Host {
   Nanos host_offset_ = 0;
   node::AirClock air_clock_;
   std::optional<node::LastLead> last_lead_;
+  Nanos lead_saved_from_ = kLongAgo;
   Nanos clock_ = kLongAgo;  ///< the node's time in its latest turn
   Nanos timer_ = kNever;    ///< by the node's clock
   Nanos alarm_ = kNever;    ///< the earliest timer happening on the agenda
