@@ -322,3 +322,48 @@ A model that wrote none of them read these, up to 45da1610. It planted no faults
 | `AnyShape.UciIsTakenOutWhereverItLies`, `CatchingUp.*`, `TurnsTest.AThreadGrants...`, `Senders.*`, the tests of health, runs and logs, the log's fuzzer, the stage and the played pool | They follow changed interfaces, and are as strict |
 | The new marked tests of W415 and V713 | Any failure meets their marks, where H54's names its symptom. So another bug could hide behind them |
 | `size_holds_the_hour_of_the_tdd_carriers` | It is new, and was judged by its author's account alone. It failed with 0.21% refused when it was cut to 3 runs of 0.15 s, and got its first length back. So shorter trials can give a size that does not hold |
+
+## The changes since 45da1610
+
+A model that wrote none of them read these, up to 4ee5a67e. It built nothing. Its figures are simulated, on 66b92223.
+
+### Looser, though the old test was right
+
+| test | verdict |
+| --- | --- |
+| Both checkers count an unanswered attempt as refused while an `impair` sets the link's rate | **A new excuse.** It asks neither how slow the link is nor whether a server runs. With all three servers paused for 50 ms of 3 s, 97.0% of slots are on time and the run exits with 1. With the link also set from 10 Gbit/s to 9.9, 99.93% are, and it exits with 0 |
+| `sim-admit-link-dips`, `sim-admit-switch-stutters-on-any-seed`, `sim-admit-tdd-cores` | **Their limits moved to fit a fix:** 12%, 9% and 3% of PRBs may be refused, where 8%, 7% and 1% could. The second is the test of [T10](bugs/T10-stutter-refuses-too-much.md), which was a bug for being over 7% |
+| `sim-admit-overload-both-ways`, `OneHost.ABystandersBurstGoesBeforeASurge` | **The same:** 3,600 Mbit/s for 3,800, and 15 blocks for 17. The bystander's own assertion is unchanged |
+| `SickServer.ThatStallsInStepWithTheEchoes...`, `AllHosts.RunThroughALeapSecond...` | **Their text is unchanged, and they ask less.** They require that `missed` is 0, which no longer counts unanswered attempts |
+| `Admission.OnlyAWindowAboveTheMark...`, `SlowCores.WhatFitsNeitherServer...`, `TwoCopies.TheLastServer...` | **Likewise.** They expect a refusal, which a server's silence now also gives |
+| `OwnMac.OnlyUplinkSlotsTakeAPdu...` | The old rule was a bug. **The new test is looser on time:** it allows about 290 slots for the give-up, where the old one allowed 218 |
+
+### Looser, with cause
+
+| test | verdict |
+| --- | --- |
+| `sim-server-link-falls-on-time` | It allows 90 late slots for 30, and has lost its mark. [No pool could keep the old limit](what-no-pool-can-tell.md#a-link-whose-rate-falls). But 90 is a measurement and no bound, and it rests on the excuse above |
+| `LinkFall.OnlySlotsThatWereGranted...`, which backs that case | **It holds only on some seeds.** It plays 1, 2, 3, 5 and 7, and allows slots 199 to 203. Seed 4 is late in 205 to 208, and seed 16 in 212 to 215. On each of seeds 1 to 16, the late slots span at most five |
+| The search replays crashes that outrun a repair with the third copy | No excuse. The old verdict was on a pool that does not exist, the replay is judged in full, and a stuck repair is still reported. Nothing now bounds a repair that is slow, and the replay drops any other breach of the first play |
+| The checker, after a site's unrecorded end (cb5bfc56) | The old one blamed the pool for a rolled-back site. The new one leaves more unverified, but only for a user with no attempt after the gap, and it counts those deliveries |
+| `package.outside` | The old one timed a file on a busy host. The server and the site now crash at no fixed point of the file, and return at once. Its stretched part still requires a failover |
+| `Misread.ABlockOfZerosPasses...`, now `ZerosNeverPass...` | The old one demanded the pass that is W612. [The trade](what-no-pool-can-tell.md#a-block-of-zeros) is right, and two tests guard blocks that are nearly all zeros |
+| `Heirs.ADeadNodesSitesAreTakenThoughMostServersAreDown` | The same limits. It no longer asks for a takeover of sites that are off |
+
+### The rest
+
+| test | verdict |
+| --- | --- |
+| The witness | Stricter. Its excuse for an adopted ledger is gone |
+| Rig-late slots in both checkers, and the fuzz player | Stricter. A delay excuses only the sites that it held up, and doubt only a place's earlier users |
+| `loss.awaiting_earlier_block` | As strict. Only the headline changes, and the run still exits with 1 |
+| `expect_a_page_for_the_loss`, `AllHosts.GetThePoolsTime...`, `OneSitesWord.*` | Stricter. Each has back what the section above found it to have lost |
+| The tests of T2, T3, T18, T215, S566, S567 and W412 that lost their marks | Stricter, with the same limits |
+| The searches of W415 and V713 | The same seeds. The marks of W415 and L841 now name their symptoms |
+| `two_servers_crash_and_are_retired_*` | The old one demanded W412's needless page. Its play must now raise none, and the new one is due a page |
+| `revoking_a_dus_site_shuts_its_host_out` | The old one gave that host the master key, so no fix could pass it. The new one asks for more |
+| `revoked_site_that_is_removed_*`, and the three places that adopt an empty ledger | As strict. Each takes one more step to reach the same state |
+| `Runs.AFullLedgerForgets...` | The old load demanded W1302. The assertions are the same, and a new test allows that load no repeat |
+| `Latch.NothingIsSent...`, `APduThatBreaksARule...`, `Assembly.ASiteWithNoPool...`, `ScrapesARun...`, `count_ends`, and two waits | As strict. Each tells an unanswered attempt from a server's refusal |
+| The random changes pass `--undo`, and a removed cell's ends are waited for | As strict. Another test requires the refusal without `--undo` |
+| The others | They follow changed interfaces, or were only formatted |

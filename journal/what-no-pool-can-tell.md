@@ -1,10 +1,10 @@
 # What no pool can tell
 
-[Guarantees](../docs/guarantees.md) keeps a few exceptions. Each has two histories here that need different answers, and in which every node that is left sees the same. A model wrote these proofs.
+These are claims that no fix is possible. Each gives two histories that need different answers, and in which every node that is left sees the same. Models wrote them.
 
 Two of them rest on a premise, **service**: a site and two failure domains go on acknowledging blocks while the upper nodes and the map's store are away. A lease from the store would end both exceptions. It would also make each outage of the store an outage of every cell.
 
-A second model, which wrote none of the code, gave the verdicts. Its rule was that waiting or refusing is a fair price, so it does not grant **service**.
+Two other models, which wrote none of the code, gave the verdicts. Their rule was that waiting or refusing is a fair price, so they do not grant **service**.
 
 ## Storage that returns an entry without its block
 
@@ -20,7 +20,7 @@ Then all three are destroyed. In C they were destroyed when the cut began, and a
 
 If they are reconnected first, their blocks come as recovered, even after a settled end: in C that end was right. A store that has gone back, and a replaced upper node that cannot reach the store, tell the servers what they would tell them in A, so they count as a cut.
 
-**Verdict: fails.** The three could refuse in both A and B, by the lease that is named above. [A lease](leases.md) has mended [L840](bugs/L840-given-up-site-is-served-beyond-a-cut.md). The rest is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
+**Verdict: fails.** The three could refuse in both A and B, by the lease that is named above. [A lease](leases.md) has mended [L840](bugs/L840-given-up-site-is-served-beyond-a-cut.md). The rest is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md) and [L1004](bugs/L1004-former-upper-node-renews-leases.md). An upper node also renews that lease, which trades those bugs for service while the store is away.
 
 ## A second host of a server that nobody who is left has heard
 
@@ -50,8 +50,42 @@ If the sites' memory goes too, every bit equals that of a pool which has not yet
 
 **Verdict: fails.** No pool can tell the two apart, but it could refuse both until the operator says that it is new. This is open as [L844](bugs/L844-a-wiped-pool-starts-as-a-new-one.md).
 
+`new_until_ns` has mended it after a pool's first day. The narrower claim is that a wipe within that day needs a first start with another step, since the operator's copy of the folder is the same in both histories.
+
+**That claim holds,** and it names a fix. Leaving the step out keeps existing scripts working, which is a trade, so the bug stays open.
+
 ## A blackout of every host
 
 This one pages, so only the loss needs a reason. An ACK is due 2 ms after its slot. No bound holds for a disk's sync, and the product promises that nothing waits for a disk. So at its ACK a block may be only in memory, and a blackout at that instant leaves no copy.
 
 **Verdict: fails.** This is a reason for a design, and no proof: a pool could NACK what is not yet on disk. Promise 2 is kept. The loss is open as [L845](bugs/L845-blackout-loses-the-last-blocks.md).
+
+## An upper node that has never started
+
+In history A it would share the others' storage. In B it has its own. The others see the same, and a takeover in B gives its sites' blocks to the wrong application.
+
+**Verdict: holds only for today's settings.** Waiting is the right answer to that doubt. But a setting could say that all upper nodes share their storage. This is open as [H852](bugs/H852-sites-that-no-node-takes-over.md), whose slow application has no proof and no test.
+
+## An upgrade from 0.7.0 with no clean stop
+
+In history A a site returns with its latest state. In B an older copy was put back. 0.7.0 stored no age, and every server has restarted.
+
+**Verdict: holds.** No later release can add to what 0.7.0 wrote. The page says only that a loss is not ruled out, and the manual's drain avoids it ([O1054](bugs/O1054-upgrade-without-a-drain-pages.md)).
+
+## An `adopt` beside an empty ledger
+
+In history A the storage is gone for good. In B it is not mounted.
+
+**Verdict: holds.** The operator's steps have to differ, and one refused start is a small price ([L848](bugs/L848-adopt-before-a-refusal-admits-any-ledger.md)).
+
+## A block of zeros
+
+In history A a phone sends nothing but zeros. In B it sends a padded block, and UCI that its PDU does not name cuts off all but the padding. The samples are the same.
+
+**Verdict: holds.** A receiver passes both or fails both, and a NACK is a right answer where a wrong block is not. The price falls on test programs: with `block_check: crc`, their zeros passed in 0.7.0 and now fail for ever. They are told that the CRC failed, with no word of the cause ([W612](bugs/W612-uci-of-zeros-fills-a-block.md)).
+
+## A link whose rate falls
+
+In history A the link keeps its rate. In B it falls to a tenth. The histories are the same until the first samples queue, and four slots have been granted by then.
+
+**Verdict: holds for those slots.** To refuse in both would leave any link unused, since it could fall to any rate. It does not cover the fifth slot, whose wait for more evidence is a choice, or those that are late again afterwards. Nor does it let a checker excuse every unanswered plan on a slowed link. This is open as [T4](bugs/T4-slow-link-late-again.md).
