@@ -23,7 +23,9 @@ def replace(pool: Pool, *old: Node) -> None:
     pool.site.turn(load=0.3)
     pool.start()
     pool.serve(300)
-    pool.until("the folder has the new starts", lambda: all(file.read_text() != lives[file] for file in lives))
+    pool.until(
+        "the folder has the new starts", lambda: all(file.read_text() != lives[file] for file in lives)
+    )
 
 
 class ReplacedByName(FaultTest):
