@@ -17,3 +17,5 @@
 **Writes that still repeat.** Each start of an upper node or a site takes a turn, so a node that crashes in a loop keeps writing. The manual advises auto-compaction.
 
 **Rejected on paper.** The side without sites could ask through the store, and the holder answer. A dead node would then cause no write, but a true split would cause two every 30 s.
+
+**A wrong first version.** A fault's age included the healthy time between two errors, so passing errors led to ever longer pauses. A model that tested the fix found that. Healthy time is now taken off (`upper.Refusal.PassingErrorsLeadToNoLongPause`).

@@ -13,3 +13,5 @@
 **Test.** `faults.takeover_does_not_wait_for_a_locked_log` is marked, and a file lease stands in for the lock. `faults.takeover_that_waits_for_a_locked_log_says_so` has the log line and the page.
 
 **Tried.** On paper only. Going on without the log would lose its records. A file for each batch, renamed once it is synced, would never be read under a lock. But it doubles the syncs, and makes and removes hundreds of files a second for each site.
+
+So a fix is possible, and only its cost speaks against it. Writing each batch to two files in turn might also do, at the same cost in syncs. Neither was built.

@@ -24,3 +24,5 @@
 | A token in the store | `configure` runs before `etcd.yaml` exists, and a file store is copied with the folder |
 | A new command before each first start | It would close all of this, and break every script that starts a pool |
 | Take a missing key for a day after slot 0 | A hand-written `epoch_ns` may be years old, so those first starts would page |
+
+**A wrong first version.** Only the first upper node paged, since its turn made the store look used. A model that tested the fix found that. The turn now keeps a mark, which counts for every site that the pool began with (`faults.each_upper_node_of_a_wiped_pool_pages`).

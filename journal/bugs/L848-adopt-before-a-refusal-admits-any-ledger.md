@@ -15,3 +15,5 @@
 **Cost.** To empty the storage on purpose, you start the node once before `adopt`. The steps had to differ somewhere, since the pool sees the same in both cases. So it is with a backup that lacks one of the node's sites. Three tests that adopted an empty ledger at once now take that step.
 
 **Rejected on paper.** A flag `--empty`. It would also break the usual case, in which the node has been refused before the operator acts.
+
+**What is left.** If the node was refused as empty before the operator restored a backup, that `adopt` covers an empty ledger too, and says so.

@@ -13,3 +13,5 @@
 **Test.** `faults.site_whose_name_has_moved_*_with_the_last_copies`, `faults.server_whose_name_has_moved_boots_on_a_shared_folder_with_its_own_spool` and `live.Detour.IsTakenForASiteOnlyToTheAddressThatGotTheCookie`.
 
 **Cost.** The replacement's cells are off the air during the hand-over and for 0.5 s more, as if the name had been pointed back. A site with no state file asks for only 5 s of each minute, since it runs on until it is done.
+
+**A wrong first version.** A process kept one cookie for each peer, so only its first site handed over. A model that tested the fix found that.

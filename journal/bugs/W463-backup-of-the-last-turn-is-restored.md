@@ -13,3 +13,5 @@
 **Test.** `upper.Runs.ABackupFromWithinOneRunIsStaleAfterHalfAMinute` and `faults.receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old` are marked.
 
 **Tried.** A turn every 30 s refused older backups, but [filled etcd](H800-idle-pool-fills-etcd.md), and was undone. The rest is on paper only. A turn for each sync would put the store on the uplink's path. Asking the servers before `resume` is left to try. A node would then have to talk to them before it serves, and its start would wait for them.
+
+A design for that, which was not built: between its turn and `resume`, the node asks for the census of freed copies, and is refused if its ledger lacks one. Servers forget those at a restart, so it would not cover a power cut.
