@@ -25,3 +25,14 @@
 - A server that was paused for over 900 ms serves again only once it has heard from either.
 - An `accept` may take a second to clear its page. If the upper node restarts in that second, it has to be given again.
 - Each shard looks at its upper nodes once a slot. No time was measured.
+
+## The search
+
+These are simulated `ledger` schedules from seed 81000000 on. Each build had seeds of its own.
+
+| Build | Schedules | Failed | Which |
+| --- | --- | --- | --- |
+| 68cbbff3 | 42,000 | 8 | Four pass now. Two are W415, one is L841 and one is L1003 |
+| Drafts of the lease and the fixes beside it | 19,000 | 45 | One is W415. The others pass now. Those that were traced came from the wrong guesses here and in W847 |
+| The last draft, and ba4e852b | 38,000 | 4 | Two are W415, one is L841 and one is W1005 |
+| ba4e852b with the fix of W1002 | 14,000 | 0 | |
