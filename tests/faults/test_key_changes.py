@@ -120,11 +120,11 @@ class KeyChanges(FaultTest):
         before = etcd.snapshot()
         keys(pool, "revoke", "site-1")
         hand_out(pool, *pool.servers, pool.upper)
-        pool.until("the store has it", lambda: "revoked" in etcd.text("/withdrawn-keys"))
+        pool.until("the store has it", lambda: etcd and "revoked" in etcd.text("/withdrawn-keys"))
         pool.allow(0.3)
         etcd.restore(before)
         pool.until("etcd answers", etcd.answers)
-        pool.expect("it is written back", lambda: "revoked" in etcd.text("/withdrawn-keys"))
+        pool.expect("it is written back", lambda: etcd and "revoked" in etcd.text("/withdrawn-keys"))
 
     def test_server_that_was_off_through_a_rotation_catches_up(self) -> None:
         pool = self.with_own_keys(Pool())
