@@ -26,9 +26,10 @@ class AwaitedTurn(FaultTest):
         assert pool.etcd
         pool.etcd.stop()
         pool.kill(pool.upper)
+        first_life = len(pool.upper.log())
         pool.start(pool.upper)
         cause = "needs to start: cannot use etcd at"
-        pool.expect("the log says why it waits", lambda: cause in pool.upper.log())
+        pool.expect("the log says why it waits", lambda: cause in pool.upper.log()[first_life:])
         pool.expect_service()
         self.assertEqual(pool.upper.metric("awaits_turn"), 1)
         pool.etcd.start()
