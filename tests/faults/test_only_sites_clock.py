@@ -19,7 +19,12 @@ def repair_us(victim: str, at_us: int, *overrides: str) -> int:
     simulate("net.yaml", f"events.2={{at_s: {at_us / 1e6}, do: kill, node: {victim}}}", *overrides)
     holds = history("out", "hold")
     lost = {(hold["user"], hold["seq"]) for hold in holds if hold["node"] == victim and hold["t_us"] < 45_000}
-    return int(max(hold["t_us"] for hold in holds if (hold["user"], hold["seq"]) in lost) - at_us)
+    # The clock steps again as the run ends, and a block may then be copied to a server that has had it.
+    first: dict[tuple[str, int, int], int] = {}
+    for hold in holds:
+        if (hold["user"], hold["seq"]) in lost:
+            first.setdefault((hold["node"], hold["user"], hold["seq"]), hold["t_us"])
+    return max(first.values()) - at_us
 
 
 class OnlySitesClock(FaultTest):
