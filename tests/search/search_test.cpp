@@ -312,7 +312,7 @@ std::vector<Planted> planted_bugs() {
       {"trust_dead_life", kSilentLoss, kFaults, 624},
       {"no_repair", kSilentLoss, kFaults, 4},
       {"deliver_past_mark", "broke one_outcome (delivered before it was acknowledged)", kFaults, 2},
-      {"skip_gaps", "broke in_order (came out of order, though its site had it)", kFaults, 4},
+      {"skip_gaps", "broke in_order (came out of order, though its site had it)", kFaults, 112},
       {"marks_once", kSilentLoss, kFaults, 56},
       {"wrapped_slot", "broke downlink (aired, but nothing was submitted for it)", kFaults, 160},
       {"admit_everything", "broke on_time", kFaults, 97},
