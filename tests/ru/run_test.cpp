@@ -241,7 +241,7 @@ TEST_F(Serving, AStopSealsInTheEndThoughBlocksAreOpenUnlessAnAckWaitsForThem) {
       echo_marks();
       stage.run_for(millis(5));
     }
-    return !stage.sent<Seal>().empty();
+    return std::ranges::any_of(stage.sent<Seal>(), [](const Seal& seal) { return seal.upper != 0; });
   };
   order_to_leave();
   EXPECT_FALSE(seals_within(300));
@@ -249,6 +249,7 @@ TEST_F(Serving, AStopSealsInTheEndThoughBlocksAreOpenUnlessAnAckWaitsForThem) {
   attempt(1);
   stage.host(kSite).duty(kSite).leave_to_stop();
   EXPECT_FALSE(seals_within(300));
+  EXPECT_THAT(stage.sent<Seal>(), Not(IsEmpty())) << "it says that it is stopping";
   cell.marks[kUser] = 2;
   EXPECT_TRUE(seals_within(10));
 }

@@ -73,8 +73,13 @@ TEST(Assembly, ASiteWithNoPoolRefusesEveryAttemptAndKeepsItsBlocksAcrossLives) {
   site.live_until(millis(40));
   std::uint64_t blocks = 0;
   for (const history::Attempt& attempt : site.recorded.attempts) {
-    ASSERT_EQ(attempt.end, history::End::kRefused);
-    ASSERT_TRUE(attempt.is_unanswered);
+    if (attempt.end == history::End::kMissed) {
+      ASSERT_LE(std::abs(attempt.slot - slot_at(millis(10))), scenario.settings.plan_lead_slots)
+          << "only those that the crash left open";
+    } else {
+      ASSERT_EQ(attempt.end, history::End::kRefused);
+      ASSERT_TRUE(attempt.is_unanswered);
+    }
     ASSERT_EQ(scenario.settings.site_of_user(attempt.user), 3);
     blocks += attempt.first_offer ? 1 : 0;
   }
