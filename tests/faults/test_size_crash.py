@@ -3,9 +3,9 @@
 from harness import FaultTest, open_bug
 from harness.tools import simulate, write
 
-CELLS = """site,cell,duplex,scs_khz,bandwidth_mhz,antennas,ul_layers,dl_layers,fibre_km,ul_prb_util,dl_prb_util
-S0,c0,TDD,30,20,4,2,2,15,0.07,0.249
-S1,c0,FDD,15,20,4,2,2,20,0.281,0.053
+CELLS = """site,duplex,scs_khz,bandwidth_mhz,antennas,ul_layers,dl_layers,fibre_km,ul_prb_util,dl_prb_util
+S0,TDD,30,20,4,2,2,15,0.07,0.249
+S1,FDD,15,20,4,2,2,20,0.281,0.053
 """
 # The size that a search with 60 runs gave for the whole day of these cells, which takes minutes.
 ANSWER = """seed: 710721
