@@ -64,7 +64,6 @@ class Setting:
     domains: dict[str, str] = field(default_factory=dict)  # of servers; by default each is its own
     removed: tuple[str, ...] = ()  # the sites that an operator removed
     faults: list[Fault] = field(default_factory=list)
-    slowed_us: list[tuple[float, float]] = field(default_factory=list)  # when a link was below its rate
     lives: set[Life] = field(default_factory=set)
     forgot_us: dict[str, list[float]] = field(default_factory=dict)  # by site
     rolled_back_us: dict[str, list[float]] = field(default_factory=dict)  # when a site got an old state
@@ -145,12 +144,10 @@ def read_setting(folder: Path) -> Setting:
             Fault(fault["action"], fault["node"], fault["start"] / 1000, end, fault["life"])
         )
     # Events that hit no one node are played at their stated times.
-    pattern = r"at_s: ([\d.e+-]+), do: (partition|impair|replay|surge)\b(.*?)(?:for_s: ([\d.e+-]+))?}$"
-    for at_s, action, keys, for_s in re.findall(pattern, scenario, re.MULTILINE):
+    pattern = r"at_s: ([\d.e+-]+), do: (partition|impair|replay|surge)\b.*?(?:for_s: ([\d.e+-]+))?}$"
+    for at_s, action, for_s in re.findall(pattern, scenario, re.MULTILINE):
         start = float(at_s) * 1e6
         setting.faults.append(Fault(action, "", start, start + float(for_s or math.inf) * 1e6))
-        if "gbps:" in keys:
-            setting.slowed_us.append((start, setting.faults[-1].end_us))
     return setting
 
 

@@ -85,10 +85,8 @@ class CarrierAudit:
     def attempt(self, line: Line) -> None:
         slot, end, t_us = line["slot"], line["end"], line["t_us"]
         found = self.found
-        # Servers that do not answer are late, unless a slow link kept the plan from them.
-        if line.get("unanswered") and not Spans(self.setting.slowed_us).touch(
-            (slot - self.setting.plan_lead_slots) * SLOT_US, (slot + 1) * SLOT_US
-        ):
+        # Servers that do not answer are late.
+        if line.get("unanswered"):
             end = "missed"
         found.counts[end] += 1
         bit = self.user_bits.setdefault(line["user"] % self.setting.places, 1 << len(self.user_bits))

@@ -13,11 +13,13 @@ TEST_F(Admission, OnlyAWindowAboveTheMarkIsAdmitted) {
   cell.add(kSlot, kUser, protocol::Settings::kWindow);
   EXPECT_EQ(end_of(kSlot, 0), End::kAcked);
   EXPECT_EQ(end_of(kSlot, kUser), End::kRefused);
+  EXPECT_EQ(stage.counter(kSite, node::Counter::refused_for_no_answer), 0);
 }
 
 TEST_F(Admission, FullMemoryRefusesLaterBlocksButNotTheOneAtTheMark) {
   for (Slot slot = 0; slot < 60; ++slot) cell.add(slot, kUser, slot + 1, 200, 27);
   EXPECT_EQ(end_of(59), End::kRefused);
+  EXPECT_EQ(stage.counter(kSite, node::Counter::refused_for_no_answer), 0);
   EXPECT_GT(stage.counter(kOwner, Counter::refused_memory), 0);
   EXPECT_LE(stage.counter(kOwner, Counter::held_bytes), stage.settings.held_bytes);
   cell.add(70, kUser, 0, 200, 27);
@@ -50,6 +52,7 @@ TEST_F(Admission, AServerLeftAloneRefusesAndSaysWhy) {
   stage.kill(kSpare);
   cell.add(20, kUser, 0);
   EXPECT_EQ(end_of(20), End::kRefused);
+  EXPECT_EQ(stage.counter(kSite, node::Counter::refused_for_no_answer), 0);
   EXPECT_EQ(stage.counter(kOwner, Counter::refused_alone), 1);
   EXPECT_EQ(stage.counter(kOwner, Counter::refused_memory), 0);
 }
@@ -87,6 +90,7 @@ TEST_F(SlowCores, WhatFitsNeitherServerIsRefusedBeforeItIsSent) {
       ++acked[outcome.server];
     } else {
       EXPECT_EQ(std::tuple(outcome.end, outcome.samples_sent), std::tuple(End::kRefused, kNever));
+      EXPECT_FALSE(outcome.is_unanswered);
       ++refused;
     }
   }

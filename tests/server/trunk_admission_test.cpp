@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "protocol/timing.h"
+#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -123,6 +124,14 @@ TEST_F(OneHost, SoIsOneThatWouldCrossTooLateToBeDecoded) {
   EXPECT_EQ(granted({{0, micros(10), 220'000}}), 1);
   EXPECT_EQ(granted({{0, micros(400), 220'000}}), 0);
   EXPECT_EQ(last_cause, Cause::kSiteLink);
+}
+
+TEST_F(OneHost, ASurgeHasTheTimeThatNoDownlinkUses) {
+  start();
+  const std::vector<Asked> asked(40, {0, micros(50)});
+  for (int slot = 0; slot < 400; ++slot) play(asked);
+  const test::OpenBug open_bug("T1153");
+  EXPECT_GE(granted(asked), 17);
 }
 
 TEST_F(OneHost, ABystandersBurstGoesBeforeASurge) {

@@ -47,6 +47,7 @@ TEST_F(TwoCopies, TheLastServerAcknowledgesNothingAndThenAdmitsNothing) {
   EXPECT_EQ(end_of(kSlot), End::kMissed);
   EXPECT_EQ(held(kOwner), 1);
   EXPECT_EQ(end_of(kSlot + 20), End::kRefused);
+  EXPECT_EQ(stage.counter(kSite, node::Counter::refused_for_no_answer), 0);
   EXPECT_EQ(acks_sent(), 0);
 }
 

@@ -170,6 +170,7 @@ TEST_P(AllHosts, RunThroughALeapSecondAsIfThereWereNone) {
       const NodeId node = NodeId::parse(name).value();
       EXPECT_EQ(simulator.counter(node, Counter::clock_steps), 1);
       EXPECT_EQ(simulator.counter(node, Counter::missed), 0);
+      EXPECT_EQ(simulator.counter(node, Counter::refused_for_no_answer), 0);
       EXPECT_EQ(simulator.counter(node, Counter::clock_correction_ns), millis(1000));
       EXPECT_LT(std::abs(simulator.counter(node, Counter::clock_offset_ns)), micros(100));
     }

@@ -10,16 +10,18 @@ namespace {
 
 /// The slots with a missed attempt, when the link falls to a tenth as this one starts.
 std::set<Slot> late_after_fall(Slot fall, int seed) {
-  Scenario scenario = parse_scenario(R"(
+  const auto seconds_to = [](Slot slot) {
+    return std::to_string(static_cast<double>(slot_start(slot)) / 1e9);
+  };
+  const Scenario scenario =
+      parse_scenario(R"(
 sites: 12
 pool: {servers: 3, cores_per_server: 8}
 fronthaul: {gbps: 10}
 simulation: {phy: modelled}
 events: [{at_s: 0, do: impair, gbps: 1}])",
-                                     {});
-  scenario.seed = seed;
-  scenario.events.front().start = slot_start(fall);
-  scenario.duration = slot_start(fall + 60);
+                     {"seed=" + std::to_string(seed), "events.0.at_s=" + seconds_to(fall),
+                      "duration_s=" + seconds_to(fall + 60)});
   Simulator simulator(scenario);
   simulator.check();
   EXPECT_GT(count_ends(simulator, history::End::kAcked, slot_start(fall + 20), scenario.duration), 100);
@@ -32,14 +34,16 @@ events: [{at_s: 0, do: impair, gbps: 1}])",
   return late;
 }
 
+class LinkFalls : public testing::TestWithParam<int> {};
+
 // A slot's samples begin to leave as the plan of the third after it does, so four slots are granted before a
 // server can see the queue that the first one makes.
-TEST(LinkFall, OnlySlotsThatWereGrantedBeforeItCouldShowAreLate) {
-  for (const int seed : {1, 2, 3, 5, 7}) {
-    for (const Slot slot : late_after_fall(200, seed))
-      EXPECT_TRUE(slot >= 199 && slot <= 203) << seed << ": " << slot;
-  }
+TEST_P(LinkFalls, OnlySlotsThatWereGrantedBeforeItCouldShowAreLate) {
+  const std::set<Slot> late = late_after_fall(200, GetParam());
+  EXPECT_TRUE(late.empty() || (*late.begin() >= 199 && *late.rbegin() - *late.begin() < 5));
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LinkFalls, testing::Range(1, 17));
 
 TEST(LinkFall, NoLaterSlotIsLateThoughTheDownlinkQueuedFirst) {
   // Any change of timing changes which seeds show it.

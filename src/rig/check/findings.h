@@ -79,7 +79,6 @@ class Sums {
     kFailed,
     kRefused,
     kMissed,
-    kRefusedForNoAnswer,
     kCodeBlocks,  ///< of admitted attempts
     kPrbs,
     kRefusedPrbs,

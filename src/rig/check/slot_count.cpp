@@ -8,23 +8,10 @@ namespace ranpool::rig {
 
 using history::End;
 
-namespace {
-
-bool is_link_slowed(const Scenario& scenario, Slot slot) {
-  return std::ranges::any_of(scenario.events, [&](const Event& event) {
-    return event.gbps && event.start <= slot_end(slot) &&
-           slot_start(slot - scenario.settings.plan_lead_slots) <= event.end;
-  });
-}
-
-}  // namespace
-
 void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
   // A refusal is only early, and free, if no sample was sent. And servers that are dead or swamped must not
-  // look on time, so a plan that they leave unanswered is late, unless the link was too slow to bring it to
-  // them.
-  const bool is_late = attempt.samples_sent != kNever ||
-                       (attempt.is_unanswered && !is_link_slowed(run_.scenario, attempt.slot));
+  // look on time, so a plan that they leave unanswered is late.
+  const bool is_late = attempt.samples_sent != kNever || attempt.is_unanswered;
   const End end = attempt.end == End::kRefused && is_late ? End::kMissed : attempt.end;
   const phy::Pusch pusch = pusch_of(run_.settings, attempt);
   const bool rig_late =
@@ -33,11 +20,10 @@ void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
                                   .granted = static_cast<bool>(attempt.server),
                                   .samples_sent = attempt.samples_sent,
                                   .stretch = attempt.stretch});
-  outcomes_.push_back({attempt.slot, attempt.seq, attempt.user, attempt.server, attempt.prbs, end,
-                       attempt.transmission, attempt.first_offer, attempt.first_try,
-                       attempt.held_back && !attempt.is_unanswered, attempt.is_unanswered, rig_late,
-                       static_cast<std::uint32_t>(pusch.bytes()), pusch.code_blocks(),
-                       phy::cost(run_.phy, pusch)});
+  outcomes_.push_back(
+      {attempt.slot, attempt.seq, attempt.user, attempt.server, attempt.prbs, end, attempt.transmission,
+       attempt.first_offer, attempt.first_try, attempt.held_back && !attempt.is_unanswered, rig_late,
+       static_cast<std::uint32_t>(pusch.bytes()), pusch.code_blocks(), phy::cost(run_.phy, pusch)});
 }
 
 void SlotCount::add(Sums& sums, const Outcome& outcome) const {
@@ -46,7 +32,6 @@ void SlotCount::add(Sums& sums, const Outcome& outcome) const {
   if (outcome.first_offer) sums[Sums::kFirstOfferPrbs] += outcome.prbs;
   if (outcome.first_try) sums[Sums::kFirstTryPrbs] += outcome.prbs;
   if (outcome.end == End::kRefused) {
-    if (outcome.is_unanswered) ++sums[Sums::kRefusedForNoAnswer];
     sums[Sums::kRefusedPrbs] += outcome.prbs;
     return;
   }

@@ -25,7 +25,6 @@ class SlotCount {
     bool first_offer = false;
     bool first_try = false;
     bool held_back = false;
-    bool is_unanswered = false;  ///< then it counts among the refused attempts, whatever its slot does
     bool rig_late = false;
     std::uint32_t bytes = 0;
     std::int32_t code_blocks = 0;

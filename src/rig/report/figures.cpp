@@ -57,8 +57,8 @@ Json refusal_figures(const RunFacts& facts, const Sums& all) {
   for (const auto& [name, count] : facts.counters) {
     if (name.starts_with(kPrefix)) causes[name.substr(kPrefix.size())] = count;
   }
-  // The sites' other refusals of this cause count as missed.
-  causes["no_answer"] = all[Sums::kRefusedForNoAnswer];
+  // Those count as missed.
+  causes.erase("no_answer");
   auto unknown = static_cast<std::int64_t>(all[Sums::kRefused]);
   for (const Json& count : causes) unknown -= count.get<std::int64_t>();
   causes["unknown"] = std::max<std::int64_t>(unknown, 0);

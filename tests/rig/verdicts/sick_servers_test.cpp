@@ -88,6 +88,7 @@ TEST_F(SickServer, ThatStallsInStepWithTheEchoesIsNamedBySomeSiteAndMakesNoneLat
   expect_named_by_its_sites(NodeId::server(2));
   EXPECT_EQ(at_sites(Counter::sick_server), 3 * at_sites(Counter::servers_found_sick));
   EXPECT_EQ(at_sites(Counter::missed), 0);
+  EXPECT_EQ(at_sites(Counter::refused_for_no_answer), 0);
 }
 
 TEST_F(SickServer, ThatLosesPacketsOnlyToOtherServersIsNamed) {
