@@ -41,7 +41,7 @@ The row with no late seed hid a fault. A refused plan counted as a byte or two, 
 
 ## Unanswered attempts
 
-A site knows at the slot's end that it will send nothing, and now says so. If the checker took that for a refusal, dead or swamped servers would look on time. So reports still count the slot as late, unless the scenario has slowed the link. `RanpoolPlansUnanswered` pages in a real pool.
+A site knows at the slot's end that it will send nothing, and now says so. If the checker took that for a refusal, dead or swamped servers would look on time. So reports still count the slot as late. An exception for a slowed link was tried and removed, since the least impairment then excused paused servers. `RanpoolPlansUnanswered` pages in a real pool.
 
 After a fall of the link, the queue drained before the governor's steps had found the rate. Cutting the rate at once mended that, but took the refusals of `sim-admit-link-dips` from 7% to 31%, or to 18% if a recovery undid the cut.
 A ceiling of a third above what the link delivered costs 11%. At 1.8 times, five of 12 seeds were late again by over 40 slots.

@@ -69,3 +69,5 @@ Under `DDDSU`, 5 of 500 fresh surges were late, and 2 still are after [nine more
 
 **In 0.7.1.** The upper node's bound counted bytes and not packets, and servers kept time only for the downlink of the last slots. [Both are mended](../bounds-at-the-sender.md), which took the late ones of 1,000 drawn surges from five to one.
 Seed 7301915 still has about 900 late slots: 500 sites on 12 cores each have a least burst of 16 plan entries, which nothing bounds in sum. Seed 330000126 still misses one block of a dead server as a rack dies. Seeds 6001927, 6002122, 993000966, 7101927 and 7301735 pass, though the draws have changed since they failed.
+
+Of 750 fresh surges from seed 116000000, two were late. Seed 116000546 has 75 sites to a core. Seed 116000437 has 9 late slots as the downlink of 240 carriers surges on nine cores, and was not traced. That search ran before the last changes to the standby's port and to starved blocks, after which both still fail.

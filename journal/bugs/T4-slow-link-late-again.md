@@ -22,10 +22,10 @@ The last 68 come 10 ms after the fall, when the rate, which is cut by steps, ove
 Steps twice as large behind a long queue, against the overshoot, helped on four seeds of seven. A link that dipped for 5 ms then had up to 33% refused, against 3%.
 
 **In 0.7.1.** A site refuses an unanswered attempt at its slot's end, and a link that was found slow is granted at most a third more than it delivered. See [the design](../bounds-at-the-sender.md).
-On eight seeds the late slots fell from between 261 and 868 to between 52 and 94 (simulated). On five seeds that were traced, each is of slots 199 to 203 and was granted.
+On eight seeds, the slots with an attempt that waited for its deadline fell from between 261 and 868 to between 52 and 94 (simulated). Each such attempt was granted, most often in slots 199 to 203. Under a lighter load the queue starts later.
 
 Slot 199's samples are the first to leave after the fall, as slot 200 starts. The plans of slots 199 to 202 have left by then. That of slot 203 leaves a slot later, before a server has had a whole slot of slow round trips, and one slow packet may be a stall.
-So the old test, which allowed 30 late slots, could not pass. `sim.LinkFall.OnlySlotsThatWereGrantedBeforeItCouldShowAreLate` allows none outside those five, and `cases.sim-server-link-falls-on-time` at most 90 in all. `ru.Latch.NothingIsSentWithoutAGrantFromThePairInTime` has the site's part.
+So `cases.sim-server-link-falls-on-time`, which allows 30 late slots, cannot pass, and stays marked. Reports count unanswered plans as late too, so it has 98.0% on time. `sim.Seeds/LinkFalls.OnlySlotsThatWereGrantedBeforeItCouldShowAreLate` holds the missed attempts of 16 seeds within five slots each. It plays 30 ms after the fall. Seed 3 had a wider span in an earlier form of the test, which ran far longer. That was not traced. `ru.Latch.NothingIsSentWithoutAGrantFromThePairInTime` has the site's part.
 
 **What is left.** With the fall at slot 40, three of 22 seeds are late again about 20 slots later, with 1, 4 and 105 slots. In the last, the downlink's queue stopped the grants before the uplink had filled the link. The uplink then delivered more than it had behind that queue, which passes for a recovery.
 Trusting a recovery only at twice the rate mended that seed. But it took the refusals after a stall of the switch from 8.6% to 12.5%, and left the other two. `sim.LinkFall.NoLaterSlotIsLateThoughTheDownlinkQueuedFirst` is marked.

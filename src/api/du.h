@@ -136,8 +136,8 @@ struct PdschPdu : Pdu {
 enum class Status : std::uint8_t {
   kOk,         ///< a PUSCH has passed and two servers hold it, or a PDSCH is encoded
   kCrcFailed,  ///< decoded in time, and wrong. Only this says something about the radio link
-  kRefused,    ///< the pool had no room, or the site is not in service
-  kMissed,     ///< the pool did not answer in time
+  kRefused,    ///< the pool had no room or gave no answer, or the site is not in service
+  kMissed,     ///< the pool took it, and had no result in time
   kLate,       ///< the DU handed in the PDU or its samples too late, or never
   kInvalid     ///< the PDU breaks a rule, which `reason` names
 };

@@ -51,8 +51,8 @@ struct Credit {
 enum class TbCrcStatus : std::uint8_t {
   kPass,     ///< the block is on two servers, and will be delivered
   kFail,     ///< decoded in time, and wrong
-  kRefused,  ///< the pool had no room, and no samples were taken. A UE's oldest block finds some soonest
-  kMissed    ///< late, lost or never answered
+  kRefused,  ///< the pool had no room or was silent, and no samples left. A UE's oldest block goes first
+  kMissed    ///< granted, but late or lost; or the site itself stalled
 };
 
 /// Of one transmission, by its pilots as they crossed the fronthaul. So the noise includes that of
