@@ -14,7 +14,7 @@
 
 **Cost.** If the larger half's node dies in a long split, its sites wait for up to a fifth of the split's age. Storage that heals after an hour is tried within two minutes. A restart of the node ends either wait, and an `adopt` or a change of the map ends the second.
 
-**Writes that still repeat.** Each start of an upper node or a site takes a turn, so a node that crashes in a loop keeps writing. The manual advises auto-compaction.
+**Writes that still repeat.** Each start of an upper node or a site takes a turn, so a node that crashes in a loop keeps writing ([H1422](H1422-crash-loop-writes-turns.md)). The manual advises auto-compaction.
 
 **Rejected on paper.** The side without sites could ask through the store, and the holder answer. A dead node would then cause no write, but a true split would cause two every 30 s.
 

@@ -6,8 +6,12 @@
 
 **How it showed.** A site runs on a second host from a copy of its state, and a server is cut off. The application is restored from a backup that is 35 ms old, and the site's first host comes back 7 ms later. Three blocks are lost with no page. Twelve other seeds of that schedule pass.
 
-**Cause.** It was not traced. The backup is probably from within the last turn, as in W463, and the host whose marks would show that is no longer heard.
+**Cause.** Three checks can show that a ledger has gone back, and a debugger showed each to miss it. The backup lacks blocks 8 and 9 of generation 1, and the clone's blocks 0 and 1 of generation 2.
 
-**Fix.** None was tried, for lack of time.
+1. The store's turn. The backup is from within the last one, as in [W463](W463-backup-of-the-last-turn-is-restored.md), so the start is not refused.
+2. The site's marks. The first host is heard first, and the restored ledger gives generation 2 out again. When the clone later names its own generation 2, `Places::claim` finds that no higher than the ledger's top.
+3. The servers' freed copies. A server names only the highest and the last that it has freed of a run, here block 1 of generation 2. The clone still has that block, and it comes again as a late one at 190 ms. No census of this site is judged until the server's cut ends, at 194 ms. By then `Alarm::judge_freed` finds the block listed, and it does not look at the run's earlier ones.
 
-**Test.** `ranpool simulate tests/search/open/restore-beside-a-cloned-site.yaml` shows it. It has no mark, since a mark must show its bug and this one rests on one seed's timing.
+**Fix.** None was tried, for lack of time. The census could say which life of the upper node had a copy freed. One that an earlier life had freed, and that only this life has listed, shows that the ledger has gone back.
+
+**Test.** `faults.restore_beside_a_cloned_site_loses_no_block_in_silence` is marked. It replays `tests/search/open/restore-beside-a-cloned-site.yaml`.

@@ -1,0 +1,13 @@
+# H1420: a host that never reached the store retires its replacement
+
+**Status:** open
+
+**Found by** a model that tested the fixes for 0.7.1 on the real programs.
+
+**How it showed.** A server ran on a new folder only while it could not reach etcd. Its host was cut off and replaced. When it got its cable back for a moment, it ran on, and its replacement exited with 4. If the old host had reached the store first, it was the one that exited.
+
+**Cause.** By reading. `TurnKeeper::place` orders a node's folders by when they reach the store. One that is neither entered nor retired passes for the newest, and retires the entered one. [H851](H851-forgotten-host-retires-its-replacement.md) and [H904](H904-restored-store-lets-the-old-host-win.md) mended that for folders which the store had forgotten, but it has never seen this one.
+
+**Fix.** None was tried, for lack of time.
+
+**Test.** `faults.host_that_never_reached_the_store_returns_beside_its_replacement` is marked.

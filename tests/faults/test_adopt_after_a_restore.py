@@ -1,0 +1,23 @@
+"""An `adopt` that is meant for a backup admits no empty ledger."""
+
+from harness import FaultTest, HarnessError, Pool, open_bug
+from harness.pool import REPLACED
+
+
+class AdoptAfterARestore(FaultTest):
+    @open_bug("L1421")
+    def test_adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before(self) -> None:
+        pool = self.serving(Pool())
+        upper, backup = pool.upper, pool.upper.ledgers.read_bytes()
+        pool.serve()
+        pool.stop(upper)
+        upper.ledgers.unlink()
+        upper.may_exit = True
+        pool.start(upper)
+        pool.until("it is refused as empty", lambda: not upper.is_running)
+        if (status := upper.reap()) != REPLACED:
+            raise HarnessError(f"{upper} ended with status {status}")
+        upper.ledgers.write_bytes(backup)
+        pool.adopt()
+        upper.ledgers.unlink()
+        self.assertTrue(pool.start_adopting(), "it serves from an empty ledger")
