@@ -406,8 +406,12 @@ bool ClockCheck::return_to_host() {
   const Nanos patience = context_.now < 0 ? kPeriod : kPatience;
   if (is_site_ && rounds_hosts_agreed_ * kPeriod >= patience) return join(host_lead_);
   const std::optional<Nanos> lead = median_of_set(&Witness::lead);
-  return lead && is_near(*lead - host_lead_) && (is_site_ || !is_near(host_lead_)) && is_upheld(*lead) &&
-         step(host_lead_);
+  if (!lead || !is_near(*lead - host_lead_)) return false;
+  if (!is_site_) return !is_near(host_lead_) && is_upheld(*lead) && step(host_lead_);
+  // A delay moves the middle of the bounds, so both must agree before a site leaves its servers' time.
+  const bool is_surely_near = is_near(median_of_set(&Witness::least).value_or(*lead) - host_lead_) &&
+                              is_near(median_of_set(&Witness::most).value_or(*lead) - host_lead_);
+  return (is_surely_near || std::abs(*lead - host_lead_) <= std::abs(*lead)) && step(host_lead_);
 }
 
 // Hosts that have all had a leap second are not wrong, nor are those whose servers follow their only site.

@@ -53,6 +53,50 @@ TEST_P(PausedMachine, IsBackWithinARoundThoughItsHostsClockIsSteppedOften) {
 INSTANTIATE_TEST_SUITE_P(EveryKind, PausedMachine,
                          testing::Values(NodeId::server(0), NodeId::site(0), NodeId::upper(0)));
 
+/// A site at its servers' time, whose host is just too far out to be followed, as a slew leaves it. The
+/// parameter is 1 if the host is ahead, and -1 if it is behind.
+class HostJustTooFar : public testing::TestWithParam<int> {
+ protected:
+  HostJustTooFar() { host.host_lead = host_error; }
+  Nanos own_error() const { return host_error - host.host_lead; }
+  void play(Nanos ping_takes, Nanos pong_takes) {
+    for (const Nanos end = true_time + millis(1100); true_time < end; true_time += kSlotTime) {
+      context.now = true_time + own_error();
+      check.tick();
+      for (const fake::Packet& sent : std::exchange(host.sent, {})) {
+        const Nanos said = true_time + servers_error + ping_takes;
+        const Pong pong{sent.entries<Ping>().at(0).asked, said, host.boot()};
+        const fake::Packet answer = fake::compose(settings, {sent.envelope.to}, context.self, said,
+                                                  [&](Outbox& outbox) { outbox.add(pong); })[0];
+        check.on_datagram({answer.envelope, answer.messages(), context.now + ping_takes + pong_takes});
+      }
+    }
+  }
+
+  const Settings settings{.sites = 3, .servers = 3, .uppers = 1};
+  fake::Host host;
+  Context context{settings, NodeId::site(0), host, 4096, 0};
+  ClockCheck check{context};
+  Nanos true_time = millis(1000);
+  const Nanos host_error = GetParam() * (ClockCheck::kNear + micros(344));
+  Nanos servers_error = 0;
+};
+
+TEST_P(HostJustTooFar, IsNotTakenForNearBecauseOfADelay) {
+  play(micros(410 + GetParam() * 400), micros(410 - GetParam() * 400));
+  EXPECT_EQ(own_error(), 0);
+}
+
+TEST_P(HostJustTooFar, IsFollowedOnceTheServersAreNearIt) {
+  play(micros(10), micros(10));
+  EXPECT_EQ(own_error(), 0);
+  servers_error = GetParam() * micros(400);
+  play(micros(10), micros(10));
+  EXPECT_EQ(own_error(), host_error);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clocks, HostJustTooFar, testing::Values(1, -1));
+
 /// A server whose host is right, in a pool of three sites. Only site-0 answers, and its time is ahead.
 class OneSitesWord : public testing::TestWithParam<Nanos> {
  protected:
