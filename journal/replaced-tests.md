@@ -325,9 +325,12 @@ A model that wrote none of them read these, up to 45da1610. It planted no faults
 
 ## The changes since 45da1610
 
-A model that wrote none of them read these, up to 4ee5a67e. It built nothing. Its figures are simulated, on 66b92223.
+A model that wrote none of them read these, up to ed7d9c7d. It built nothing and ran no test. Its figures are simulated, on 66b92223.
 
-### Looser, though the old test was right
+### Looser without enough cause, and mended
+
+The table has these as they were found. The excuse is now deleted, and the case of the falling link has its old limit and its mark again. `LinkFalls` plays seeds 1 to 16, and allows five late slots in a row. The assertions that asked less are tightened.
+The five moved limits stay, and each old one is a marked test of [T1153](bugs/T1153-needless-refusals.md).
 
 | test | verdict |
 | --- | --- |
@@ -337,18 +340,20 @@ A model that wrote none of them read these, up to 4ee5a67e. It built nothing. It
 | `SickServer.ThatStallsInStepWithTheEchoes...`, `AllHosts.RunThroughALeapSecond...` | **Their text is unchanged, and they ask less.** They require that `missed` is 0, which no longer counts unanswered attempts |
 | `Admission.OnlyAWindowAboveTheMark...`, `SlowCores.WhatFitsNeitherServer...`, `TwoCopies.TheLastServer...` | **Likewise.** They expect a refusal, which a server's silence now also gives |
 | `OwnMac.OnlyUplinkSlotsTakeAPdu...` | The old rule was a bug. **The new test is looser on time:** it allows about 290 slots for the give-up, where the old one allowed 218 |
+| `sim-server-link-falls-on-time` | It allows 90 late slots for 30, and has lost its mark. [No pool could keep the old limit](what-no-pool-can-tell.md#a-link-whose-rate-falls). But 90 is a measurement and no bound, and it rests on the excuse above |
+| `LinkFall.OnlySlotsThatWereGranted...`, which backs that case | **It holds only on some seeds.** It plays 1, 2, 3, 5 and 7, and allows slots 199 to 203. Seed 4 is late in 205 to 208, and seed 16 in 212 to 215. On each of seeds 1 to 16, the late slots span at most five |
 
 ### Looser, with cause
 
 | test | verdict |
 | --- | --- |
-| `sim-server-link-falls-on-time` | It allows 90 late slots for 30, and has lost its mark. [No pool could keep the old limit](what-no-pool-can-tell.md#a-link-whose-rate-falls). But 90 is a measurement and no bound, and it rests on the excuse above |
-| `LinkFall.OnlySlotsThatWereGranted...`, which backs that case | **It holds only on some seeds.** It plays 1, 2, 3, 5 and 7, and allows slots 199 to 203. Seed 4 is late in 205 to 208, and seed 16 in 212 to 215. On each of seeds 1 to 16, the late slots span at most five |
 | The search replays crashes that outrun a repair with the third copy | No excuse. The old verdict was on a pool that does not exist, the replay is judged in full, and a stuck repair is still reported. Nothing now bounds a repair that is slow, and the replay drops any other breach of the first play |
 | The checker, after a site's unrecorded end (cb5bfc56) | The old one blamed the pool for a rolled-back site. The new one leaves more unverified, but only for a user with no attempt after the gap, and it counts those deliveries |
 | `package.outside` | The old one timed a file on a busy host. The server and the site now crash at no fixed point of the file, and return at once. Its stretched part still requires a failover |
 | `Misread.ABlockOfZerosPasses...`, now `ZerosNeverPass...` | The old one demanded the pass that is W612. [The trade](what-no-pool-can-tell.md#a-block-of-zeros) is right, and two tests guard blocks that are nearly all zeros |
 | `Heirs.ADeadNodesSitesAreTakenThoughMostServersAreDown` | The same limits. It no longer asks for a takeover of sites that are off |
+| `repair_while_the_only_sites_clock_steps_back` | The same limit, on each server's first copy. The old one took a second copy for a late repair, and a late first copy still fails. Nobody has seen the new form fail, or traced why 201 blocks are now copied again |
+| `PlantedBugs/skip_gaps` | **Its first seed changed,** from 4 to 112. That seed is defined as one that shows the planted bug, so no fault of the pool is hidden. The assertions are the same, but the other symptoms that came first are no longer replayed |
 
 ### The rest
 
@@ -365,5 +370,8 @@ A model that wrote none of them read these, up to 4ee5a67e. It built nothing. It
 | `revoked_site_that_is_removed_*`, and the three places that adopt an empty ledger | As strict. Each takes one more step to reach the same state |
 | `Runs.AFullLedgerForgets...` | The old load demanded W1302. The assertions are the same, and a new test allows that load no repeat |
 | `Latch.NothingIsSent...`, `APduThatBreaksARule...`, `Assembly.ASiteWithNoPool...`, `ScrapesARun...`, `count_ends`, and two waits | As strict. Each tells an unanswered attempt from a server's refusal |
+| `Assembly.ASiteWithNoPool...`, changed again | As strict as it first was. Only attempts within a plan's lead of the crash may be missed |
+| `Serving.AStopSeals...` | As strict. It passes over only the new word that a site is stopping, and requires that too |
+| `upper_node_restarts_while_the_store_is_away` | Stricter. The old one could match the first life's log |
 | The random changes pass `--undo`, and a removed cell's ends are waited for | As strict. Another test requires the refusal without `--undo` |
 | The others | They follow changed interfaces, or were only formatted |

@@ -76,7 +76,7 @@ In history A a site returns with its latest state. In B an older copy was put ba
 
 In history A the storage is gone for good. In B it is not mounted.
 
-**Verdict: holds.** The operator's steps have to differ, and one refused start is a small price ([L848](bugs/L848-adopt-before-a-refusal-admits-any-ledger.md)).
+**Verdict: holds.** The operator's steps have to differ, and one refused start is a small price ([L848](bugs/L848-adopt-before-a-refusal-admits-any-ledger.md)). But a refusal can come in both histories, and a flag would tell those apart. That is open as [L1421](bugs/L1421-adopt-after-an-empty-refusal.md).
 
 ## A block of zeros
 
@@ -88,4 +88,4 @@ In history A a phone sends nothing but zeros. In B it sends a padded block, and 
 
 In history A the link keeps its rate. In B it falls to a tenth. The histories are the same until the first samples queue, and four slots have been granted by then.
 
-**Verdict: holds for those slots.** To refuse in both would leave any link unused, since it could fall to any rate. It does not cover the fifth slot, whose wait for more evidence is a choice, or those that are late again afterwards. Nor does it let a checker excuse every unanswered plan on a slowed link. This is open as [T4](bugs/T4-slow-link-late-again.md).
+**Verdict: holds for those slots.** To refuse in both would leave any link unused, since it could fall to any rate. It does not cover the fifth slot, whose wait for more evidence is a choice, or those that are late again afterwards. This is open as [T4](bugs/T4-slow-link-late-again.md).
