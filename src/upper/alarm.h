@@ -20,6 +20,8 @@ class Alarm {
   bool are_earlier_settled() const { return are_earlier_settled_; }
   /// Whether a blank ledger may yet learn from the servers that its site has had users.
   bool awaits_first_answers() const { return ledger_.is_blank() && wants_freed_; }
+  /// Whether one that is behind, and lets no run serve, may yet learn from them of users that it has lost.
+  bool awaits_lost_users() const { return is_behind() && !warrantor_.is_held() && wants_freed_; }
   /// After a change of the ledger's runs, or of which one is present.
   void on_runs();
   /// Whether all unsettled runs had the present run's warrant, which passes only from a run to the next in

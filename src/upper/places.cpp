@@ -350,9 +350,10 @@ bool Places::has_orphans() const {
 void Places::on_freed(const protocol::CopyId& copy) {
   const Name name{copy.user, generation_of(copy.seq)};
   const std::optional<Claim>& claim = place(copy.user).claim;
-  // The site's marks say how far its own user has come.
-  if ((claim ? name.second == claim->generation : name.second >= ledger_.head().base) ||
-      open(name) == nullptr)
+  // It is opened in any case, so that no new user gets its numbers. The site's marks say how far its own user
+  // has come.
+  if (open(name) == nullptr ||
+      (claim ? name.second == claim->generation : name.second >= ledger_.head().base))
     return;
   find(name)->on_freed(copy.seq + 1);
   orphan(name);

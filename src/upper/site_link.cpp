@@ -16,6 +16,8 @@ constexpr Slot kSilentSlots = slot_at(millis(100));
 constexpr Slot kAwaySlots = slot_at(millis(20));
 // So that a site which starts with the pool has all servers in its first roll.
 constexpr Slot kServersPatience = slot_at(millis(15));
+// For a turn and a census. Servers that stay away must not stop the cells, and the ledger pages anyway.
+constexpr Slot kToLearnLostUsers = slot_at(millis(500));
 
 }  // namespace
 
@@ -246,6 +248,8 @@ void SiteLink::answer(Phase phase) {
 void SiteLink::on_start(RunId run, const RunStart& start, const PairNotice& notice) {
   const Phase phase = notice.phase;
   const bool is_known = run == ledger_.head().present;
+  // A new user that took a lost one's generation would hide its gap.
+  if (alarm_.awaits_lost_users() && boots_.now() < began_ + kToLearnLostUsers) return;
   // Each fresh run takes a generation.
   if (phase == Phase::kFresh && !is_known &&
       !is_released(std::max(start.least, ledger_.head().base + 1), context_.now))
