@@ -289,7 +289,8 @@ class Pool:
         upper = self.upper
         upper.may_exit = True
         self.start(upper)
-        self.until("it has its turn or ends", lambda: not upper.is_running or not upper.metric("awaits_turn"))
+        # With shared storage, `awaits_turn` ends before any ledger has been judged.
+        self.until("it has its turn or ends", lambda: not upper.is_running or upper.metric("sites_held") > 0)
         upper.may_exit = False
         if upper.is_running:
             return False
