@@ -1,6 +1,6 @@
 # W1005: a block comes after a settled end beside two clones
 
-**Status:** open
+**Status:** mended
 
 **Found by** the search, at `ledger` seed 81096109.
 
@@ -18,6 +18,6 @@
 
 On 68cbbff3 the site's marks go on after the server's replacement, so the clone is disowned at once. `has_last_word` was the same there. The marks probably stop because of 19775868, the partial fix of [W415](W415-replaced-nodes-that-cannot-learn-it.md), by which the site takes no ACK from the server's old host. That was not bisected.
 
-**Fix.** None was tried, for lack of time. `Places::on_leave` could refuse the last word while `has_copies_beside` finds another run's copies from the mark on. The user would then end as an orphan, after them. Copies that only a server has would need the census too.
+**Fix.** A Leave is no last word while another run's copies wait beyond where the present run began. The user then ends as an orphan, after them. Copies that only a cut-off server has are left to W415.
 
-**Test.** `faults.settled_end_is_final_beside_a_cloned_site_and_a_cloned_server` is marked. It replays `tests/search/open/cloned-site-beside-a-cloned-server.yaml`.
+**Test.** `faults.settled_end_is_final_beside_a_cloned_site_and_a_cloned_server` replays `tests/search/open/cloned-site-beside-a-cloned-server.yaml`.

@@ -227,7 +227,9 @@ void Places::on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox) 
 void Places::on_leave(const protocol::Splice& mark, bool is_last_word, protocol::RunOutbox& outbox) {
   const auto& [user, seq] = mark.block;
   const Name name{user, generation_of(seq)};
-  if (Stream* stream = take_mark(mark, seq); stream != nullptr && is_last_word) {
+  Stream* stream = take_mark(mark, seq);
+  // Another host has served the user further, and its rival need not be heard to show that.
+  if (stream != nullptr && is_last_word && !stream->has_copies_beside(present(), place(user).claim->begun)) {
     stream->on_leave(present(), seq);
   } else if (stream != nullptr && stream->cursor() >= seq) {
     vacate(name, seq);

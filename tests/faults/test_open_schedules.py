@@ -22,6 +22,5 @@ class OpenSchedules(FaultTest):
     def test_restore_beside_a_cloned_site_loses_no_block_in_silence(self) -> None:
         replay("restore-beside-a-cloned-site", "lost a block in silence")
 
-    @open_bug("W1005")
     def test_settled_end_is_final_beside_a_cloned_site_and_a_cloned_server(self) -> None:
         replay("cloned-site-beside-a-cloned-server", "handed over a block after a settled end")

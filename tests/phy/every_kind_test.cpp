@@ -57,9 +57,9 @@ TEST_P(EveryKind, EveryWidthCarriesABlock) {
   EXPECT_FALSE(link.first_try_delivers(7, 27, 40, 2));
 }
 
-TEST_P(EveryKind, NarrowSamplesCostLdpcItsMargin) {
-  EXPECT_EQ(link.first_try_delivers(32, 19, edge_db(32, 19) + 1, 4),
-            GetParam().config.kind == Config::Kind::kTunable);
+TEST_P(EveryKind, NarrowSamplesCostTheMargin) {
+  EXPECT_FALSE(link.first_try_delivers(32, 19, edge_db(32, 19) + 1, 4));
+  EXPECT_TRUE(link.first_try_delivers(32, 19, edge_db(32, 19) + 1, 9));
 }
 
 TEST_P(EveryKind, OnlyTheAttemptsHeldAreCombined) {

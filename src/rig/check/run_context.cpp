@@ -198,7 +198,7 @@ std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier, std::size_t s
     return slots;
   }
   wanted_[static_cast<std::size_t>(Direction::kDownlink)].for_each_slot_with_data(
-      carrier, from, to, [&](Slot slot) {
+      carrier, from, to, [&, to = to](Slot slot) {
         if (asked.first_missed(slot, to) == slot) slots.push_back(slot);
       });
   return slots;
