@@ -32,3 +32,22 @@ Simulating `kestrel-x10.yaml` for 0.04 s on one thread takes 192 s and 18.5 GB, 
 In the runs at the host's usual speed, the receiver takes 11% to 14% longer for random blocks. [The check for shifted blocks](shifted-blocks.md) was expected to cost those nothing, so that was a wrong guess. The new guards cost nothing that shows outside the jobs. No fix was meant to shorten the jobs, and that fall is not traced, so it is not claimed as a gain.
 
 In both commits, `uplink/small/portable` and `uplink/edge/portable` stopped with "a block did not decode". The benchmark recorded its blocks on one instruction set, and demanded the same passes of another. It now records them on each.
+
+## The bounds on load, the lease and the breaks of 0.7.1
+
+6dc3556c and a035330f ran by turns, five times each, on a 32-vCPU AMD EPYC virtual machine that ran nothing else. Its host was starved. The command was `ranpool bench server --cores 4 --sites-per-core 6`, which stretches time about twice. Each figure is the median and the range.
+
+| | a035330f | 6dc3556c |
+| --- | --- | --- |
+| Carriers a core | 13.2 (12.4 to 15.6) | 11.2 (11.1 to 12.4) |
+| A carrier-slot, us | 27.5 (24.2 to 29.2) | 27.5 (26.9 to 29.1) |
+| The same, outside its jobs | 10.7 (10.5 to 11.1) | 11.5 (11.2 to 12.7) |
+
+The work costs about the same, so the fall is most likely [the time that is kept for the downlink](bounds-at-the-sender.md).
+
+Two pools were also played at true time in each turn: 36 sites with a surge and a crash, and `small` with 24 sites. The output kept only three runs of 6dc3556c, and none of a035330f, so they compare nothing. `doctor` saw 56 to 60 stalls of over 300 us a second on each core, and the longest were 190 to 334 ms. All six kept promises 1 to 4, and broke promise 5.
+
+| | on time, % | without the rig's lateness, % | PRBs refused, % | blank, % |
+| --- | --- | --- | --- | --- |
+| Surge and crash | 1.4, 3.1, 4.7 | 47, 94, 85 | 49, 41, 57 | 99.8, 99.4, 98.6 |
+| `small` | 6.2, 12.7, 8.3 | 89, 97, 84 | 49, 50, 48 | 100, 100, 100 |

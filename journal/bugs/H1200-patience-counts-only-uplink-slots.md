@@ -1,6 +1,6 @@
 # H1200: under TDD, a dropped block holds up its user for half a second
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that [recorded real processes](../audit.md#the-check-of-070), in 3 of 200 runs. Those runs were not repeated.
 

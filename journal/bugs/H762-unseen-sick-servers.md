@@ -1,6 +1,6 @@
 # H762: some faults of a server go unseen
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that read the journal.
 

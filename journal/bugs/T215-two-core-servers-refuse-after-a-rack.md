@@ -1,6 +1,6 @@
 # T215: after a rack's loss, two-core servers refuse a load that 0.6.0 carried
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a fault test. A model traced it. All figures are simulated.
 

@@ -1,6 +1,6 @@
 # T854: a drain can lose soft state
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that read what the manual promises against 0.7.0.
 

@@ -1,6 +1,6 @@
 # V1350: the modelled PHY ignores offsets, and misjudges fast fading
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that tested the planner's tools after 0.7.0. Two models that followed it up found the fast fading.
 

@@ -1,6 +1,6 @@
 # V1351: the tunable decoder has no noise of compression
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that tested the planner's tools after 0.7.0.
 

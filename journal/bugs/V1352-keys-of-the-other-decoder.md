@@ -1,6 +1,6 @@
 # V1352: each decoder takes the other's keys without a word
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that tested the planner's tools after 0.7.0.
 

@@ -1,6 +1,6 @@
 # V1353: `size` deals the sites to servers anew for each hour
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that tested the planner's tools after 0.7.0.
 

@@ -1,6 +1,6 @@
 # V1354: `size` seems surer than its runs allow
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that tested the planner's tools after 0.7.0.
 

@@ -1,6 +1,6 @@
 # V1355: a phone that cannot be decoded reads as DATA LOST
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that tested the planner's tools after 0.7.0.
 

@@ -1,6 +1,6 @@
 # V1356: `size` blames the deadline for failed first tries
 
-**Status:** fixed
+**Status:** mended
 
 **Found by** a model that tried the fixes of V1350 and V1351.
 

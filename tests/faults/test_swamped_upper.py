@@ -1,11 +1,19 @@
 """A surge at one site takes little from the others, also where their upper node is what it overloads."""
 
-from harness import FaultTest, Pool, now
+from harness import FaultTest, Pool, now, open_bug
 from harness.system import TIME_SCALE
 
 
 class SwampedUpper(FaultTest):
     def test_uplink_surge_leaves_another_sites_downlink_on_the_air(self) -> None:
+        # Four blocks a slot then take twice the node's time.
+        self.assert_the_downlink_stays(block_us=250)
+
+    @open_bug("T1305")
+    def test_application_that_takes_slots_for_each_block_leaves_the_downlink_on_the_air(self) -> None:
+        self.assert_the_downlink_stays(block_us=5000)
+
+    def assert_the_downlink_stays(self, block_us: int) -> None:
         pool = self.serving(Pool(sites=2))
         surging, quiet = pool.sites
         quiet.turn(load=0)
@@ -16,8 +24,7 @@ class SwampedUpper(FaultTest):
             return quiet.count("air", since=since) / (now() - since)
 
         before = aired_a_second()
-        # Four blocks a slot then take twice the node's time.
-        pool.upper.turn(work_us=int(250 * TIME_SCALE))
+        pool.upper.turn(work_us=int(block_us * TIME_SCALE))
         surging.turn(load=1)
         self.assertGreater(aired_a_second(), 0.8 * before)
 

@@ -1,0 +1,26 @@
+# The testers of 0.7.1
+
+Each tester was a model that had written none of the code. It had the brief, the promises and the known bugs, and showed each find on the real programs, mostly in stretched time. The finds are in [bugs](bugs).
+
+| Commit | Part | What it ran | New bugs |
+| --- | --- | --- | --- |
+| a035330f and 0d0f5faa | Five testers: the clients' record twice, the operator's tools, the DU and OCUDU, and wrong answers | Among other things, 117 runs of the record check | 38 |
+| 68cbbff3 | The clients' record | 125 random runs in 19 mixes, of which 111 were clean | 2 hidden losses, 3 wrong answers and 1 outage |
+| 68cbbff3 | The operator's tools | 74 random sequences of the manual's procedures, of which 62 held | 2 losses, 2 holes, 1 wrong answer, 2 hangs and 1 untrue step |
+| 68cbbff3 | Clients and the planner's tools | 20 random networks, about 75 changes of keys, and 137 odd files. Of 456 hours, 450 held | 1 wrong block and 3 wrong verdicts |
+| bb7359a2 | The fixes of stores, keys and clocks | Directed plays, and two upgrades | 2 losses, 1 wrong answer and 2 outages. Fixes had caused both outages |
+| 66b92223 | The fixes of the ledger, and the clients' record | 92 random runs in 28 mixes, of which 85 were clean | 1 hidden loss, 1 outage and 1 late downlink |
+
+## Runs that failed, and were not traced
+
+None of these showed a lost block. They have no bug file.
+
+- Eleven of the operator's sequences stopped before their check for losses. Five met the documented pause after a fault of the storage, four a second page after a restore, and two a page after a site's power cut and a restart of all servers.
+- One command on a shared folder was refused until it was given `--shared`.
+- Two runs on 68cbbff3 refused healthy ledgers after two restores of etcd. They resemble H908, and were not replayed after its fix.
+- One run on 66b92223 handed over six unacknowledged blocks in doubt after sites had drained. In four others, up to 16 blocks stayed held, probably because the tester's MAC gave them up without a word.
+- One DU had 2 CRC failures in 6,343 PDUs at 45 dB, and one application was told of a loss when nothing was lost.
+
+## Flaky tests
+
+Beside a load of 40 to 130 on 32 CPUs, these passed 50 times of 50: `launch.RunTest.DamagedAndMisrouted...` and `docs.operations` on 68cbbff3, and `package.outside` on bb7359a2, after [C1301](bugs/C1301-outside-test-times-its-file.md). The other tests of `launch`, and C4's, were not repeated.
