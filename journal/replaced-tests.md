@@ -329,7 +329,7 @@ A model that wrote none of them read these, up to ed7d9c7d. It built nothing and
 
 ### Looser without enough cause, and mended
 
-The table has these as they were found. The excuse is now deleted, and the case of the falling link has its old limit and its mark again. `LinkFalls` plays seeds 1 to 16, and allows five late slots in a row. The assertions that asked less are tightened.
+The table has these as they were found. The excuse is now deleted, and the case of the falling link has its old limit and its mark again. `LinkFalls` plays seeds 1 to 16, and allows five late slots in a row. The assertions that asked less are tightened, but the FAPI wait is [loose again](#the-changes-since-7943a807).
 The five moved limits stay, and each old one is a marked test of [T1153](bugs/T1153-needless-refusals.md).
 
 | test | verdict |
@@ -339,7 +339,7 @@ The five moved limits stay, and each old one is a marked test of [T1153](bugs/T1
 | `sim-admit-overload-both-ways`, `OneHost.ABystandersBurstGoesBeforeASurge` | **The same:** 3,600 Mbit/s for 3,800, and 15 blocks for 17. The bystander's own assertion is unchanged |
 | `SickServer.ThatStallsInStepWithTheEchoes...`, `AllHosts.RunThroughALeapSecond...` | **Their text is unchanged, and they ask less.** They require that `missed` is 0, which no longer counts unanswered attempts |
 | `Admission.OnlyAWindowAboveTheMark...`, `SlowCores.WhatFitsNeitherServer...`, `TwoCopies.TheLastServer...` | **Likewise.** They expect a refusal, which a server's silence now also gives |
-| `OwnMac.OnlyUplinkSlotsTakeAPdu...` | The old rule was a bug. **The new test is looser on time:** it allows about 290 slots for the give-up, where the old one allowed 218 |
+| `OwnMac.OnlyUplinkSlotsTakeAPdu...` | The old rule was a bug. **The new test is looser on time:** it allows about 290 slots for the give-up, where the old one allowed 218. **It is not mended** |
 | `sim-server-link-falls-on-time` | It allows 90 late slots for 30, and has lost its mark. [No pool could keep the old limit](what-no-pool-can-tell.md#a-link-whose-rate-falls). But 90 is a measurement and no bound, and it rests on the excuse above |
 | `LinkFall.OnlySlotsThatWereGranted...`, which backs that case | **It holds only on some seeds.** It plays 1, 2, 3, 5 and 7, and allows slots 199 to 203. Seed 4 is late in 205 to 208, and seed 16 in 212 to 215. On each of seeds 1 to 16, the late slots span at most five |
 
@@ -375,3 +375,16 @@ The five moved limits stay, and each old one is a marked test of [T1153](bugs/T1
 | `upper_node_restarts_while_the_store_is_away` | Stricter. The old one could match the first life's log |
 | The random changes pass `--undo`, and a removed cell's ends are waited for | As strict. Another test requires the refusal without `--undo` |
 | The others | They follow changed interfaces, or were only formatted |
+
+## The changes since 7943a807
+
+A model that wrote none of them read these, up to 360c231b. It built and ran nothing, so its figures come from reading.
+
+| test | verdict |
+| --- | --- |
+| `OwnMac.OnlyUplinkSlotsTakeAPdu...` | **Looser, and the old one was not wrong.** It allows 290 slots again, since 210 failed. The site looks at blocks every 16 uplink slots, which is 80 slots under `DDDSU`. So it gives up after 230 here, and after as many as 275, where the documents and [H1200](bugs/H1200-patience-counts-only-uplink-slots.md) say 200. The test still catches H1200's 1,000, and an early give-up |
+| `Pool.start_adopting` | Stricter. The old wait was wrong: with shared storage it could end before any ledger was judged ([C1401](bugs/C1401-harness-takes-a-read-store-for-a-turn.md)). The new one ends at the first site held, so it could still miss another site's stale ledger |
+| `EveryKind.NarrowSamplesCostTheMargin` | Stricter. The old one demanded V1351 of the tunable decoder. The new one also requires a pass at 9 bits |
+| `Tunable.EveryBlockFitsFromTheStatedWidth` | As strict about the fit: the same sizes and width, byte for byte. It no longer runs the decoder, whose pass rested on V1351. `EveryWidthCarriesABlock` still decodes at that width |
+| `uplink_surge_leaves_another_sites_downlink_on_the_air` | The same load and limits. It shares its body with a new, marked test of T1305 |
+| `settled_end_is_final_beside_a_cloned_site_and_a_cloned_server` | Stricter. It has lost W1005's mark, and plays the same schedule |
