@@ -104,7 +104,8 @@ class CarrierAudit:
             self.missed.append(line)
         if end != "refused":
             self.admitted[slot] = end != "missed" and self.admitted.get(slot, True)
-            found.counts["refused"] += line.get("held_back", False)
+            # The site has refused an unanswered one, and counts no attempt as two refusals.
+            found.counts["refused"] += line.get("held_back", False) and not line.get("unanswered")
         # The record has no time for a refused block's samples, but all of a slot's are due within the next.
         elif line["deadline_us"] - t_us < self.setting.deadline_us - SLOT_US:
             self.refused_late[slot] = line

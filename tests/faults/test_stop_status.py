@@ -42,6 +42,7 @@ class StopStatus(FaultTest):
 
     def test_pool_is_stopped_while_its_upper_node_awaits_the_store(self) -> None:
         pool = self.delivering_pool(one_host=False)
+        assert pool.etcd
         pool.etcd.stop()
         pool.kill(pool.upper)
         pool.start()

@@ -55,11 +55,14 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
   };
   EXPECT_GT(report["uplink"]["missed"], 0);
   EXPECT_TRUE(eventually([&] { return total("acked_total") == report["uplink"]["acked"].get<double>(); }));
-  for (const std::string name : {"failed", "refused", "missed", "delivered"}) {
+  for (const std::string name : {"failed", "delivered"}) {
     EXPECT_EQ(total(name + "_total"), report["uplink"][name].get<double>()) << name;
   }
-  EXPECT_EQ(total("missed_by_cause_total").value() + total("refused_for_no_answer_total").value(),
-            report["uplink"]["missed"].get<double>());
+  // A site refuses what no server answers, and a report counts that as missed.
+  const double unanswered = total("refused_for_no_answer_total").value_or(-1);
+  EXPECT_EQ(total("refused_total"), report["uplink"]["refused"].get<double>() + unanswered);
+  EXPECT_EQ(total("missed_total"), report["uplink"]["missed"].get<double>() - unanswered);
+  EXPECT_EQ(total("missed_by_cause_total"), total("missed_total"));
   for (const std::string name :
        {"rx_on_time", "rx_early", "rx_late", "rejected_datagrams", "unsent_datagrams"}) {
     EXPECT_EQ(total(name + "_total"), report["counters"][name].get<double>()) << name;
