@@ -13,3 +13,5 @@
 **Test.** `fapi.OwnMac.OnlyUplinkSlotsTakeAPduButAllOfItsCarriersCountAgainstABlock`, which replaces the test of the old rule.
 
 **Cost.** Under `DDDSU` a MAC has 40 chances to resend a block, for 200, unless it claims the block with `will_resend`.
+
+**Later.** A model that checked the test found that the sweep still came only every 16 uplink slots, so that a block could wait for 275. It is now scaled like the patience.

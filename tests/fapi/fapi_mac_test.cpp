@@ -376,8 +376,7 @@ TEST_F(OwnMac, OnlyUplinkSlotsTakeAPduButAllOfItsCarriersCountAgainstABlock) {
   end(send(1), End::kAcked);
   idle(2 * (fapi::Site::kPatience - 10));
   EXPECT_THAT(mac->giving_up(), IsEmpty());
-  // Blocks are looked at only every few uplink slots.
-  idle(10 * 20);
+  idle(2 * 20);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
 }
 

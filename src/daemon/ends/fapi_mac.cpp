@@ -378,9 +378,12 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   if (credit_.is_short && !had_credit_to_spare_) return plan_;
   for (int index = 0; index < settings.carriers_per_site; ++index) {
     if (!has_uplink(index)) continue;
+    const double share =
+        settings.slot_share(settings.carrier(settings.carrier_of(first_user_) + index), Direction::kUplink);
+    const int per_sweep = std::max(static_cast<int>(kRequestsPerSweep * share), 1);
     if (Requests& its = requests_[index]; its.uncounted > 0) {
       --its.uncounted;
-    } else if (counters_.get(node::Counter::joining) == 0 && ++its.count % kRequestsPerSweep == 0) {
+    } else if (counters_.get(node::Counter::joining) == 0 && ++its.count % per_sweep == 0) {
       sweep(first_user_ + index * settings.users_per_carrier);
     }
   }
