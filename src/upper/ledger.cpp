@@ -213,6 +213,7 @@ void Ledger::set_head(const Head& head) {
 }
 
 void Ledger::note_behind(Head::Behind how) {
+  has_noted_behind_ = true;
   Head head = head_;
   head.behind = std::max(head.behind, how);
   set_head(head);

@@ -39,6 +39,8 @@ class Ledger {
   const Head& head() const { return head_; }
   void set_head(const Head& head);
   void note_behind(Head::Behind how);
+  /// Since it was read.
+  bool has_noted_behind() const { return has_noted_behind_; }
   /// As in Adopted, or 0.
   std::uint32_t adopted() const { return adopted_ ? adopted_->line.warrant : 0; }
   void note_adopted(std::uint32_t warrant);
@@ -173,6 +175,7 @@ class Ledger {
   std::size_t most_entries_;
   Head head_;
   std::optional<Key> head_key_;
+  bool has_noted_behind_ = false;
   std::optional<Keyed<LeftTurns>> left_turns_;
   std::optional<Keyed<Adopted>> adopted_;
   std::map<RunId, Keyed<Run>> runs_;

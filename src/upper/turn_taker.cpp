@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/random.h"
+#include "node/air_clock.h"
 
 namespace ranpool::upper {
 
@@ -33,6 +34,7 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
     is_stale_ = !turns.has_swap(ledger_.site());
     return {};
   }
+  if (follows_wipe_) rule_out_a_wipe();
   const Head& head = ledger_.head();
   if (step_ == Step::kSaving && calls_.is_synced(saved_by_)) {
     turns.swap(ledger_.site(), {from_,
@@ -84,6 +86,22 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
   return accepted;
 }
 
+// It went by its host's clock, and the pool's time may show that the pool is still new.
+void TurnTaker::rule_out_a_wipe() {
+  Head head = ledger_.head();
+  if (head.behind == Head::Behind::kNo || ledger_.has_noted_behind() || !node::AirClock::is_set(context_.now))
+    return;
+  const node::Turns& turns = context_.host.turns();
+  if (!turns.stored(ledger_.site()).value_or(node::Turn{}).follows_wipe ||
+      turns.may_be_wiped(context_.now, true))
+    return;
+  follows_wipe_ = false;
+  head.behind = Head::Behind::kNo;
+  ledger_.set_head(head);
+  context_.host.log(
+      false, fmt::format("by the pool's time it is still new, so site-{} needs no accept", ledger_.site()));
+}
+
 // The store learns first which ledger it was, so that an `adopt` which follows is about that one.
 void TurnTaker::refuse(const node::Turn& stored) {
   if (is_empty() && stored.adoption.ledgers.contains(context_.self.index()) &&
@@ -111,6 +129,7 @@ void TurnTaker::publish(const node::Turn& stored) {
 
 void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   Head head = ledger_.head();
+  follows_wipe_ &= is_ours;
   if (!is_ours) head.behind = ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack;
   // Its own clock is unset until it serves.
   const Nanos host_time = context_.now + context_.host.host_clock_lead();

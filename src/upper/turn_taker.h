@@ -30,6 +30,7 @@ class TurnTaker {
 
   bool is_empty() const { return inherited_ == 0 && ledger_.is_blank(); }
   bool is_adopted(const node::Turn& stored) const;
+  void rule_out_a_wipe();
   void refuse(const node::Turn& stored);
   void publish(const node::Turn& stored);
   void propose(const node::Turn& stored, bool is_ours);
