@@ -127,14 +127,18 @@ void KeyWatch::look(live::News& news) {
   bool has_changed = false;
   for (Source& source : sources_) {
     const std::string name = source.node.name();
+    const auto exchange_refusal = [&](const char* cause) {
+      const std::scoped_lock lock(mutex_);
+      return std::exchange(source.refusal, cause);
+    };
     try {
       if (take_if_newer(source)) {
         has_changed = true;
         news.post({false, fmt::format("{} has taken version {} of its keys", name, source.taken.version)});
       }
-      source.refusal.clear();
+      exchange_refusal("");
     } catch (const InputError& error) {
-      if (std::exchange(source.refusal, error.what()) == error.what()) continue;
+      if (exchange_refusal(error.what()) == error.what()) continue;
       news.post({true, fmt::format("{} keeps version {} of its keys, and refuses {}", name,
                                    source.taken.version, source.refusal)});
     }
