@@ -26,6 +26,8 @@ class FaultTest(unittest.TestCase):
         if "FAULTS_INSIDE" not in os.environ:
             raise RuntimeError("fault tests are played by play.py, which gives them namespaces of their own")
         run("mount", "-t", "tmpfs", "none", "/run")
+        # Sites keep their ages here by inode and epoch, which an earlier test may have had too.
+        run("mount", "-t", "tmpfs", "none", "/dev/shm")
         os.umask(0o022)
         ROOT.mkdir()
         os.chdir(ROOT)
