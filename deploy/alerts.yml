@@ -213,7 +213,8 @@ groups:
       - alert: RanpoolUpperLayersBehind
         expr: >-
           (rate(ranpool_refused_memory_total[30s]) or irate(ranpool_refused_memory_total[3m])) > 0
-          and (min_over_time(ranpool_held_bytes[30s]) or ranpool_held_bytes) > ranpool_held_limit_bytes / 16
+          and ranpool_held_bytes
+          unless (min_over_time(ranpool_held_bytes[30s]) or ranpool_held_bytes) <= ranpool_held_limit_bytes / 16
         for: 10s
         labels: {severity: page}
         annotations:
