@@ -55,7 +55,7 @@ The envelope (type 64) is: sender 16, receiver 16, second receiver 16, series 16
 
 ### The keyed check
 
-The tag is AES-128-GMAC over all before it, with the IV series 32, count 64. Its subkey is AES-128-CMAC of 1 (8), `G` (8), sender, life 32, salt 64 (NIST SP 800-108), under the site's key, or the office's if no site takes part.
+The tag is AES-128-GMAC over all before it, with the IV series 32, count 64, under subkey 1. That is then encrypted as one AES-128 block under subkey 2. Subkey N is AES-128-CMAC of N (8), `G` (8), sender, life 32, salt 64 (NIST SP 800-108), under the site's key, or the office's if no site takes part.
 For nodes that are started by hand, that key is first bound to the pool: it is the first 16 bytes of HMAC-SHA-256, under it, of `epoch ` and `epoch_ns` in decimal.
 
 A process draws its salt at random. Each thread takes a fresh series every 2^32 datagrams, and the salt rises after 65,536 series (NIST SP 800-38D). So keys do not wear out, and no file or clock is trusted:

@@ -72,6 +72,27 @@ interface itself, and most datagrams are small.
 That the warm benchmark would predict the cost of subkeys. It gives about 4 ns a datagram, and live it is about 30. In a profile the look-up is a quarter
 of the rise, and most of the rest is inside GMAC, probably because more keys are each used less often and fall out of the cache.
 
+## Clones
+
+A clone of a running process [repeats its nonces](bugs/S1306-clone-reuses-nonces.md).
+
+| option | verdict |
+| --- | --- |
+| Notice the clone, by `MADV_WIPEONFORK` or a virtual machine's generation, and draw a new salt | rejected. Not every snapshot tells, and one may fall between the look and the seal |
+| A nonce from the processor's generator for each datagram | rejected. The envelope has 48 bits for it |
+| AES-CMAC or HMAC | not built. Both are serial, so each byte would cost several times as much |
+| AES-GCM-SIV | rejected. Neither OpenSSL 3.0 nor the Multi-Buffer library has it |
+| Encrypt the GMAC as one AES block, under a key of its own | chosen |
+
+That is the encrypted Wegman-Carter construction, and both parts are as before. Under a repeated nonce it is a block cipher over a universal hash, as AES-GCM-SIV's tag is. So two tags show nothing unless their hashes collide.
+
+Nanoseconds for a datagram of 100 bytes, from `bench_node` with warm caches. Each is the least of five runs by turns, on a loaded Xeon virtual machine. No live run was timed, and cold keys will cost more.
+
+| | seal | open, from 30 senders | from 240 | forged, with an unknown salt |
+| --- | --- | --- | --- | --- |
+| bare | 42 | 39 | 39 | 282 |
+| encrypted | 62 | 66 | 63 | 416 |
+
 ## AEGIS, built and not applied
 
 `paths/aegis.patch` replaces GMAC by AEGISMAC-128X2. GMAC takes 7% of a busy server on Zen 3, which multiplies without carries slowly and does AES rounds quickly.

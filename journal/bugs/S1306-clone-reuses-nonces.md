@@ -1,13 +1,15 @@
 # S1306: a clone of a running node uses its nonces again
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that compared the manual's limits with its known issues.
 
-**How it showed.** By reading. Two seals with one nonce let whoever sees both forge AES-GMAC under that key.
+**How it showed.** Three forks of one process each sealed a datagram. The sum of the three passed the keyed check, though nobody had sealed it.
 
-**Cause.** A node draws its salt once at its start, and a snapshot of its memory has that salt and the count.
+**Cause.** A node draws its salt once at its start, and a snapshot of its memory has that salt and the count. AES-GMAC does not bear a repeated nonce.
 
-**Fix.** None was tried. A MAC that bears a repeated nonce would end it.
+**Fix.** Each GMAC is [encrypted under a second subkey](../keyed-check.md#clones). Key files are unchanged.
 
-**Test.** None, since it takes a copy of a running process.
+**Test.** `node.SealTest.ClonesThatRepeatANonceLetNobodyForge`.
+
+**Cost.** 20 to 30 ns for each datagram, at each end, with warm caches.

@@ -1,9 +1,11 @@
 #include "node/gmac.h"
 
-#include <openssl/evp.h>
 #include <openssl/modes.h>
 
+#include <algorithm>
 #include <stdexcept>
+
+#include "node/aes.h"
 
 #ifdef RANPOOL_IPSEC_MB
 #define NO_COMPAT_IMB_API_053
@@ -18,17 +20,14 @@ namespace {
 class OpenSslGmac final : public Gmac {
  public:
   explicit OpenSslGmac(const Key& key) {
-    if (aes_ && EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, key.data(), nullptr) == 1) {
-      gcm_.reset(CRYPTO_gcm128_new(aes_.get(), encrypt_block));
-    }
+    aes_.set_key(key);
+    gcm_.reset(CRYPTO_gcm128_new(&aes_, encrypt_block));
     if (!gcm_) throw std::runtime_error("OpenSSL could not set up AES-128-GMAC");
   }
 
   void set_key(const Key& key) override {
-    if (EVP_EncryptInit_ex(aes_.get(), nullptr, nullptr, key.data(), nullptr) != 1) {
-      throw std::runtime_error("OpenSSL could not change an AES key");
-    }
-    CRYPTO_gcm128_init(gcm_.get(), aes_.get(), encrypt_block);
+    aes_.set_key(key);
+    CRYPTO_gcm128_init(gcm_.get(), &aes_, encrypt_block);
   }
 
   Tag tag(Nonce nonce, Bytes data) override {
@@ -41,11 +40,12 @@ class OpenSslGmac final : public Gmac {
 
  private:
   static void encrypt_block(const unsigned char* in, unsigned char* out, const void* aes) {
-    EVP_Cipher(static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(aes)), out, in, sizeof(Tag));
+    Aes::Block block;
+    std::copy_n(in, block.size(), block.begin());
+    std::ranges::copy(static_cast<Aes*>(const_cast<void*>(aes))->encrypt(block), out);
   }
 
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> aes_{EVP_CIPHER_CTX_new(),
-                                                                       EVP_CIPHER_CTX_free};
+  Aes aes_;
   std::unique_ptr<GCM128_CONTEXT, decltype(&CRYPTO_gcm128_release)> gcm_{nullptr, CRYPTO_gcm128_release};
 };
 

@@ -16,7 +16,7 @@ Nonce nonce_of(Bytes datagram) {
   return nonce;
 }
 
-Gmac::Tag tag_of(Gmac& subkey, const Nonce& nonce, Bytes datagram) {
+Gmac::Tag tag_of(Subkey& subkey, const Nonce& nonce, Bytes datagram) {
   std::array<std::uint8_t, Gmac::Nonce::extent> iv{};
   WireWriter(iv.data()).put(std::uint32_t{nonce.series}, std::uint64_t{nonce.count});
   return subkey.tag(iv, datagram.first(datagram.size() - kTagBytes));
@@ -71,7 +71,7 @@ Nonce Sealer::next_nonce() {
   return {next_.salt, next_.series, next_.count++};
 }
 
-Gmac& Sealer::derive(const SubkeyCache::Name& name) {
+Subkey& Sealer::derive(const SubkeyCache::Name& name) {
   ++derivations_;
   return subkeys_.try_out(name);
 }
@@ -88,7 +88,7 @@ bool Sealer::seal(MutableBytes datagram) {
                static_cast<std::uint32_t>((nonce.salt - nonces_->boot()) & kMostSaltRise));
 
   const SubkeyCache::Name name{key, nonce.salt, envelope->life, envelope->from};
-  Gmac* kept = subkeys_.find(name);
+  Subkey* kept = subkeys_.find(name);
   const Gmac::Tag tag = tag_of(kept != nullptr ? *kept : derive(name), nonce, datagram);
   std::ranges::copy(tag, datagram.last(kTagBytes).begin());
   if (kept == nullptr) subkeys_.keep();
@@ -99,7 +99,7 @@ bool Sealer::seal(MutableBytes datagram) {
                                                           Bytes datagram) {
   const Nonce nonce = nonce_of(datagram);
   const SubkeyCache::Name name{key, nonce.salt, envelope.life, envelope.from};
-  Gmac* kept = subkeys_.find(name);
+  Subkey* kept = subkeys_.find(name);
   const Gmac::Tag tag = tag_of(kept != nullptr ? *kept : derive(name), nonce, datagram);
   if (CRYPTO_memcmp(tag.data(), datagram.last(kTagBytes).data(), kTagBytes) != 0) return false;
   if (kept == nullptr) subkeys_.keep();

@@ -11,8 +11,8 @@
 
 namespace ranpool::node {
 
-/// Writes and verifies the keyed check of datagrams: AES-128-GMAC over all that precedes the tag, under a
-/// subkey for the sender, its life and its salt. One thread at a time uses one, and no call allocates.
+/// Writes and verifies the keyed check of datagrams: a tag over all that precedes it, under a Subkey for the
+/// sender, its life and its salt. One thread at a time uses one, and no call allocates.
 class Sealer {
  public:
   /// Those that seal for one node should share `nonces`, though it is safe not to. It follows `keys` as they
@@ -34,7 +34,7 @@ class Sealer {
   bool is_sealed_with(const Key* key, const Envelope& envelope, Bytes datagram);
   bool is_sealed_with_either(HeldKeys::Pair keys, const Envelope& envelope, Bytes datagram);
   Nonce next_nonce();
-  Gmac& derive(const SubkeyCache::Name& name);
+  Subkey& derive(const SubkeyCache::Name& name);
 
   HeldKeys keys_;
   SubkeyCache subkeys_;

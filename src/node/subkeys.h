@@ -1,29 +1,45 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <memory>
 #include <vector>
 
 #include "base/ids.h"
+#include "node/aes.h"
 #include "node/gmac.h"
 
 namespace ranpool::node {
 
+/// Makes tags: AES-128-GMAC, encrypted as one block under a second key. That is the *encrypted Wegman-Carter*
+/// construction. A clone of a process repeats its nonces, and two bare GMACs with one nonce would give the
+/// key away. One thread at a time uses one.
+class Subkey {
+ public:
+  struct Keys {
+    Key of_gmac;
+    Key of_cover;
+  };
+
+  /// Neither of these allocates.
+  void set_keys(const Keys& keys);
+  Gmac::Tag tag(Gmac::Nonce nonce, Bytes data) { return cover_.encrypt(gmac_->tag(nonce, data)); }
+
+ private:
+  std::unique_ptr<Gmac> gmac_ = make_gmac(Key{});
+  Aes cover_;
+};
+
 /// A long-lived key, which makes subkeys and never a tag. One thread at a time uses one.
 class ParentKey {
  public:
-  explicit ParentKey(const Key& key);
+  explicit ParentKey(const Key& key) { set_key(key); }
 
   /// Neither of these allocates.
   void set_key(const Key& key);
   /// By NIST SP 800-108's counter mode with AES-CMAC.
-  Key derive(NodeId sender, Life life, std::uint64_t salt);
+  Subkey::Keys derive(NodeId sender, Life life, std::uint64_t salt);
 
  private:
-  Key encrypt(const Key& block);
-
-  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> aes_;
+  Aes aes_;
   Key k1_{};
 };
 
@@ -43,16 +59,16 @@ class SubkeyCache {
   explicit SubkeyCache(std::size_t capacity);
 
   /// Null unless it has been kept.
-  Gmac* find(const Name& name) const;
+  Subkey* find(const Name& name);
   /// Derives it in a spare place, which the next `try_out` takes again unless `keep` comes first. So a name
   /// that nobody has vouched for displaces nothing.
-  Gmac& try_out(const Name& name);
+  Subkey& try_out(const Name& name);
   void keep();
 
  private:
   struct Entry {
     Name name;  ///< with no parent until it is first used
-    std::unique_ptr<Gmac> gmac;
+    Subkey subkey;
     Entry* next = nullptr;  ///< in its bucket
   };
 

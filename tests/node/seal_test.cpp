@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -143,16 +145,54 @@ TEST_F(SealTest, TheTagIsAsDocumented) {
     bytes = sealed(site, datagram(NodeId::site(3), NodeId::server(0), {}, 0xA1A2A3A4));
   ASSERT_EQ(nonce_in(bytes), NonceFields(0x1122334455667788, 1, 2));
 
-  const Buffer input = {1,    'G',  0x40, 3,    0xA1, 0xA2, 0xA3, 0xA4,
-                        0x11, 0x22, 0x33, 0x44, 0x55, 0x66, 0x77, 0x88};
-  const Key& parent = keys.sites.at(3);
-  Key subkey{};
-  ASSERT_NE(EVP_Q_mac(nullptr, "CMAC", nullptr, "AES-128-CBC", nullptr, parent.data(), parent.size(),
-                      input.data(), input.size(), subkey.data(), subkey.size(), nullptr),
-            nullptr);
+  const auto subkey = [&](std::uint8_t counter) {
+    const Buffer input = {counter, 'G',  0x40, 3,    0xA1, 0xA2, 0xA3, 0xA4,
+                          0x11,    0x22, 0x33, 0x44, 0x55, 0x66, 0x77, 0x88};
+    const Key& parent = keys.sites.at(3);
+    Key key{};
+    EXPECT_NE(EVP_Q_mac(nullptr, "CMAC", nullptr, "AES-128-CBC", nullptr, parent.data(), parent.size(),
+                        input.data(), input.size(), key.data(), key.size(), nullptr),
+              nullptr);
+    return key;
+  };
   const std::array<std::uint8_t, 12> iv = {0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 2};
-  EXPECT_TRUE(std::ranges::equal(Bytes(bytes).last(kTagBytes),
-                                 reference_tag(subkey, iv, Bytes(bytes).first(bytes.size() - kTagBytes))));
+  Gmac::Tag tag = reference_tag(subkey(1), iv, Bytes(bytes).first(bytes.size() - kTagBytes));
+  EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
+  int size = 0;
+  EVP_EncryptInit_ex(context, EVP_aes_128_ecb(), nullptr, subkey(2).data(), nullptr);
+  EVP_EncryptUpdate(context, tag.data(), &size, tag.data(), kTagBytes);
+  EVP_CIPHER_CTX_free(context);
+  EXPECT_TRUE(std::ranges::equal(Bytes(bytes).last(kTagBytes), tag));
+}
+
+/// By a copy of this process, as it is now.
+Buffer sealed_by_a_clone(Sealer& sealer, Buffer bytes) {
+  std::array<int, 2> ends{};
+  EXPECT_EQ(pipe(ends.data()), 0);
+  const pid_t clone = fork();
+  if (clone == 0) _exit(sealer.seal(bytes) && write(ends[1], bytes.data(), bytes.size()) > 0 ? 0 : 1);
+  close(ends[1]);
+  EXPECT_EQ(read(ends[0], bytes.data(), bytes.size()), std::ssize(bytes));
+  close(ends[0]);
+  waitpid(clone, nullptr, 0);
+  return bytes;
+}
+
+// Under one nonce a bare GMAC is affine, so the sum of three sealed datagrams would be a fourth.
+TEST_F(SealTest, ClonesThatRepeatANonceLetNobodyForge) {
+  Sealer site(keys);
+  Buffer bytes = sealed(site, datagram(NodeId::site(0), NodeId::server(0)));
+  Buffer sum(bytes.size());
+  std::set<NonceFields> nonces;
+  for (const std::uint8_t word : {1, 2, 4}) {
+    bytes[kEnvelopeBytes] = word;
+    const Buffer its = sealed_by_a_clone(site, bytes);
+    ASSERT_TRUE(server.open(its));
+    nonces.insert(nonce_in(its));
+    std::ranges::transform(sum, its, sum.begin(), std::bit_xor<std::uint8_t>());
+  }
+  ASSERT_EQ(nonces.size(), 1U);
+  EXPECT_FALSE(server.open(sum));
 }
 
 // With series this short, the threads use up one salt's 65,536 and go on to the next, as after years.

@@ -18,7 +18,7 @@ NOBODY, SLOT_NS, TAG_BYTES = 0xFFFF, 500_000, 16
 ENVELOPE = struct.Struct(">6HIIqQII")
 ETH_P_ALL, IP_UDP_BYTES, GET_GCM_TAG = 3, 28, 0x10
 CRYPTO = ctypes.CDLL(ctypes.util.find_library("crypto"))
-for function in CRYPTO.EVP_CIPHER_CTX_new, CRYPTO.EVP_aes_128_gcm:
+for function in CRYPTO.EVP_CIPHER_CTX_new, CRYPTO.EVP_aes_128_gcm, CRYPTO.EVP_aes_128_ecb:
     function.restype = ctypes.POINTER(ctypes.c_char)
 
 # Its type and its payload.
@@ -33,6 +33,14 @@ def gmac(key: bytes, nonce: bytes, data: bytes) -> bytes:
     CRYPTO.EVP_CIPHER_CTX_ctrl(context, GET_GCM_TAG, TAG_BYTES, tag)
     CRYPTO.EVP_CIPHER_CTX_free(context)
     return tag.raw
+
+
+def aes(key: bytes, block: bytes) -> bytes:
+    context, out = CRYPTO.EVP_CIPHER_CTX_new(), ctypes.create_string_buffer(len(block))
+    CRYPTO.EVP_EncryptInit_ex(context, CRYPTO.EVP_aes_128_ecb(), None, key, None)
+    CRYPTO.EVP_Cipher(context, out, block, len(block))
+    CRYPTO.EVP_CIPHER_CTX_free(context)
+    return out.raw
 
 
 def cmac(key: bytes, data: bytes) -> bytes:
@@ -117,8 +125,9 @@ class FaultySite:
     def seal(self, datagram: Datagram) -> bytes:
         self.count += 1
         data = datagram.unsealed(self.count)
-        subkey = cmac(self.key, struct.pack(">BcHIQ", 1, b"G", datagram.sender, datagram.life, datagram.boot))
-        return data + gmac(subkey, struct.pack(">IQ", 0, self.count), data)
+        start = datagram.sender, datagram.life, datagram.boot
+        subkey, cover = (cmac(self.key, struct.pack(">BcHIQ", block, b"G", *start)) for block in (1, 2))
+        return data + aes(cover, gmac(subkey, struct.pack(">IQ", 0, self.count), data))
 
     def to(self, node: Node, *messages: Message) -> Datagram:
         own = self.life, self.fingerprint, self.air_ns(), self.boot
