@@ -1,13 +1,15 @@
 # S1100: a DU's host can write the map's store
 
-**Status:** open
+**Status:** mended
 
 **Found by** the model that mended [S565](S565-a-dus-host-has-the-master.md), of which this is the rest.
 
-**How it showed.** `ranpool pool remove`, given on one DU's host, removed another DU's site. By reading, a faulty DU can also raise its own site's warrant to the highest number, at the servers and in the store, and a revocation does not lower it.
+**How it showed.** `ranpool pool remove`, given on one DU's host, removed another DU's site. A faulty DU could also raise its own site's warrant to the highest number, or keep the servers from heeding that site's removal. A revocation undid neither.
 
-**Cause.** An upper node writes its turns and its site's folder to the store. All sites' turns are one document, and the folders are in the map. So etcd's permissions cannot confine it.
+**Cause.** An upper node wrote its turns and its site's folder to the store. All sites share those documents, so etcd's permissions could not confine it.
 
-**What a fix needs.** A document for each site, with the site's turn, warrant and retired folders. Or the servers could write for a DU. Neither was tried, for lack of time. Until then, each DU needs an etcd user of its own, which is deleted when its key is revoked.
+**Fix.** A DU only reads the store, and [the servers write for it](../du-keys.md#the-store). A DU on a host with no server refuses to start if it can write. Its counts can rise only as the pool's time passes, so its next host always has room above them.
 
-**Test.** `faults.dus_host_removes_no_other_site`, which is marked. A fix must also give that host the lesser rights that it then needs.
+**Test.** `faults.dus_host_removes_no_other_site` and the three after it, `faults.du_that_can_write_the_store_is_refused`, and `server.FaultyDu.*`.
+
+**Cost.** A pool of DUs on several hosts needs etcd with users. A DU starts only while some server reaches the store, and learns of each write up to 70 ms after it.

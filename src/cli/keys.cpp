@@ -102,8 +102,7 @@ void revoke(const Options& options) {
       ++master.revoked[site.index()];
     }
   });
-  if (pool.settings.dus)
-    return fmt::print("A DU can write to the map's store too. Delete its etcd user, or end its mount.\n");
+  if (pool.settings.dus) return;
   for (const NodeId site : sites) warn_of_master_beside(site, pool.book);
 }
 

@@ -138,7 +138,9 @@ membership::FollowerThread Attendant::follow_map() {
   };
   process.take_configuration = std::bind_front(&Attendant::take_configuration, this);
   process.keep_configuration = [this](protocol::Revision named, const std::stop_token& stop) {
-    const bool has_turn = process_.memory.counters(process_.nodes.front()).get(node::Counter::sites_held) > 0;
+    const bool has_turn =
+        process_.memory.counters(process_.nodes.front()).get(node::Counter::sites_held) > 0 ||
+        process_.known_map.petitions().has_heard_any();
     keeper_.look(process_.editions.newest(), named, has_turn, stop);
   };
   process.spares = never_joined(process_.book);

@@ -90,7 +90,8 @@ class Attendant {
   std::map<std::string, std::int64_t> counters() const;
 
   Process process_;
-  ConfigurationKeeper keeper_{process_.options.folder, process_.nodes.front().kind()};
+  ConfigurationKeeper keeper_{process_.options.folder, process_.nodes.front().kind(),
+                              process_.deployment.settings.dus};
   live::Timebase timebase_;
   KeyLog key_log_;
   Nanos started_;

@@ -12,7 +12,15 @@ using membership::Configuration;
 // The document is far larger than the map.
 constexpr std::chrono::seconds kBetweenLooks(10);
 
+// A DU may only read, as a site does, and the servers write for it.
+NodeKind part_among_dus(NodeKind kind) {
+  return kind == NodeKind::kServer ? NodeKind::kUpper : NodeKind::kSite;
+}
+
 }  // namespace
+
+ConfigurationKeeper::ConfigurationKeeper(const std::filesystem::path& folder, NodeKind kind, bool has_dus)
+    : folder_(folder), kind_(has_dus ? part_among_dus(kind) : kind) {}
 
 void ConfigurationKeeper::look(const config::Deployment& running, protocol::Revision named, bool has_turn,
                                const std::stop_token& stop) try {

@@ -11,7 +11,7 @@ namespace ranpool::daemon {
 class ConfigurationKeeper {
  public:
   /// The arguments outlive it.
-  ConfigurationKeeper(const std::filesystem::path& folder, NodeKind kind) : folder_(folder), kind_(kind) {}
+  ConfigurationKeeper(const std::filesystem::path& folder, NodeKind kind, bool has_dus);
 
   /// On the follower's thread, with what the map has just `named`. An upper node that `has_turn` has shown
   /// that its settings fit the ledgers. What fails is tried again later.

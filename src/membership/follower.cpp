@@ -11,6 +11,11 @@ std::vector<NodeId> followed_by(const protocol::Settings& settings,
   for (const auto& [id, counters, folder] : nodes) {
     if (id.kind() == NodeKind::kServer || id.kind() == NodeKind::kSite) followed.insert(id);
     if (id.kind() != NodeKind::kUpper) continue;
+    if (settings.dus) {
+      followed.insert(id);
+      if (id.index() < settings.sites) followed.insert(NodeId::site(id.index()));
+      continue;
+    }
     for (int site = 0; site < settings.sites; ++site) followed.insert(NodeId::site(site));
     for (int upper = 0; upper < settings.uppers; ++upper) followed.insert(NodeId::upper(upper));
   }
@@ -44,6 +49,7 @@ Follower::Follower(const protocol::Settings& settings, Stores stores, Process pr
 std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
   // A peer may have told it, before a read that hangs or during one.
   stop_retired();
+  take_petitions();
   std::optional<MapStore::Stored> stored = follow_map(stop);
   stop_retired();
   keep_turns(stored.has_value(), stop);
@@ -54,12 +60,18 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
 
 void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
   try {
-    if (process_.turns != nullptr) {
+    if (is_in_du()) {
+      const Petition of_turns = keeper_.petition_for(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
+      petition_.from = of_turns.from;
+      petition_.to = of_turns.to;
+      process_.known_map->petitions().make(petition_.text(*settings_));
+    } else if (process_.turns != nullptr) {
       keeper_.serve(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
     } else if (has_map) {
       read_warrants(stop);
       enter_folder(stop);
     }
+    grant_petitions(has_map, stop);
     if (turn_trouble_.end()) process_.log(false, "the store of turns is back");
   } catch (const std::exception& error) {
     if (stop.stop_requested() || !turn_trouble_.is_news(error.what())) return;
@@ -69,6 +81,26 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
                                        : "cannot enter its folder's id, so it retires no earlier one yet",
                                    error.what()));
   }
+}
+
+// One that this look fails to grant is dropped, since its sender repeats it.
+void Follower::take_petitions() {
+  petitions_.clear();
+  for (const auto& [upper, heard] : process_.known_map->petitions().take()) {
+    petitioned_ = std::max(petitioned_, heard.steady);
+    if (std::optional<Petition> petition = Petition::read(*settings_, upper, heard)) {
+      petitions_[upper] = std::move(*petition);
+    } else if (has_server()) {
+      process_.nodes.front().counters->add_shared(node::Counter::bad_messages, 1);
+    }
+  }
+}
+
+void Follower::grant_petitions(bool has_map, const std::stop_token& stop) {
+  if (petitions_.empty()) return;
+  keeper_.grant(
+      petitions_, [this](int site) { return rations_[site].take(*settings_, petitioned_); },
+      has_map ? obeyed_ : std::nullopt, stop);
 }
 
 bool Follower::has_server() const {
@@ -172,6 +204,8 @@ void Follower::obey(const PoolMap& pool_map) {
       process_.duty(node).set_leaving(state != State::kIn);
     if (changed && changes++ == 0) news = fmt::format("{} is {}", node.name(), name_of(state));
   }
+  // No DU can write back what a restored store lacks, so each server learns of every replacement.
+  if (settings_->dus && obeyed_ && obeyed_->retired() != pool_map.retired()) has_entered_folder_ = false;
   obeyed_ = pool_map;
   has_read_warrants_ = false;
   if (process_.on_pool_map) process_.on_pool_map(pool_map);
@@ -184,6 +218,8 @@ void Follower::obey(const PoolMap& pool_map) {
 // Against the very version whose orders were obeyed, so that a drain that was called off is not reported.
 void Follower::report_drained(const MapStore::Stored& stored, PoolMap pool_map, const std::stop_token& stop) {
   draining_ = false;
+  petition_.drained.clear();
+  petition_.drained_in = static_cast<node::MapVersion>(pool_map.version());
   for (const NodeId id : followed_) {
     if (pool_map.state(id) != State::kDraining || is_retired(id)) continue;
     draining_ = true;
@@ -191,8 +227,18 @@ void Follower::report_drained(const MapStore::Stored& stored, PoolMap pool_map, 
     // The end of a scenario's event may have called it off.
     duty.set_leaving(true);
     if (!duty.has_left()) continue;
+    if (is_in_du()) {
+      petition_.drained.insert(id);
+      continue;
+    }
     pool_map.set(id, State::kDrained);
     if (id.kind() == NodeKind::kServer) pool_map.note_drained(id, process_.known_map->drained());
+  }
+  for (const auto& [site, petition] : petitions_) {
+    for (const NodeId id : petition.drained) {
+      if (petition.drained_in == pool_map.version() && pool_map.state(id) == State::kDraining)
+        pool_map.set(id, State::kDrained);
+    }
   }
   if (obeyed_ == pool_map) return;
   pool_map.next_version();

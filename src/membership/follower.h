@@ -6,12 +6,13 @@
 #include "membership/turn_keeper.h"
 #include "node/counters.h"
 #include "node/duty.h"
+#include "protocol/write_ration.h"
 
 namespace ranpool::membership {
 
 /// Keeps one process's known map, duties and turns up to date with the store. It writes there when one of its
-/// nodes, or a site of its upper nodes, has drained, and when one has a new folder. It has no thread and no
-/// clock: a FollowerThread or the simulator says when to look.
+/// nodes, or a site of its upper nodes, has drained, and when one has a new folder. A DU's follower has a
+/// server's write for it. It has no thread and no clock: a FollowerThread or the simulator says when to look.
 class Follower {
  public:
   struct Hosted {
@@ -44,8 +45,8 @@ class Follower {
 
   /// Returns the map that it read, unless that was of no use. The nodes then keep their last orders.
   std::optional<MapStore::Stored> look(const std::stop_token& stop);
-  /// One of its nodes has been ordered out and has not finished, so a look may have something to write.
-  bool is_draining() const { return draining_; }
+  /// One of its nodes has been ordered out and has not finished, or it awaits the outcome of a petition.
+  bool is_to_look_soon() const { return draining_ || petition_.to != TurnBook(); }
   /// From any thread, of a look that does not end.
   void note_stuck() const { set_gauge(node::Counter::map_unreachable, 1); }
 
@@ -67,6 +68,9 @@ class Follower {
   void follow_configuration(const MapStore::Stored& map, const std::stop_token& stop);
   void keep_turns(bool has_map, const std::stop_token& stop);
   bool has_server() const;
+  bool is_in_du() const { return settings_->dus && process_.turns != nullptr; }
+  void take_petitions();
+  void grant_petitions(bool has_map, const std::stop_token& stop);
   void read_warrants(const std::stop_token& stop);
   void enter_folder(const std::stop_token& stop);
   void stop_retired();
@@ -80,13 +84,17 @@ class Follower {
   std::shared_ptr<MapStore> turn_store_;
   TurnKeeper keeper_;
   Process process_;
-  std::vector<NodeId> followed_;  ///< its own servers and sites, or all sites and upper nodes
+  std::vector<NodeId> followed_;  ///< its own servers and sites, or those that its upper node may speak for
   std::optional<PoolMap> obeyed_;
   std::set<NodeId> retired_;  ///< of its own
   bool has_entered_folder_ = false;
   bool has_read_warrants_ = false;  ///< since the map last changed
   std::int64_t heard_ = 0;          ///< datagrams, at the last look
   bool draining_ = false;
+  Petition petition_;                  ///< a DU's own
+  std::map<int, Petition> petitions_;  ///< by site: those that a server has for this look
+  Nanos petitioned_ = kLongAgo;        ///< last, on its steady clock
+  std::map<int, protocol::WriteRation> rations_;
   Trouble map_trouble_;
   Trouble turn_trouble_;
 };

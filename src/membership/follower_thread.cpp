@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kNiceness = 10;
 constexpr Millis kLeastGap{20};
-constexpr Millis kWhileDraining{50};
+constexpr Millis kSoon{50};
 constexpr Millis kFirstRetry{250};
 // Also how long an etcd member that has silently gone can hide a change.
 constexpr Millis kLongestGap{900};
@@ -24,6 +24,7 @@ FollowerThread::FollowerThread(const protocol::Settings& settings, Stores stores
       cpus_(std::move(cpus)) {
   if (turns_ != nullptr) turns_->on_wish([this] { wake(); });
   known_map_.on_question([this] { wake(); });
+  known_map_.petitions().on_heard([this] { wake(); });
   std::promise<void> looked;
   const std::future<void> first = looked.get_future();
   thread_ = std::jthread(
@@ -34,6 +35,7 @@ FollowerThread::FollowerThread(const protocol::Settings& settings, Stores stores
 FollowerThread::~FollowerThread() {
   if (turns_ != nullptr) turns_->on_wish([] {});
   known_map_.on_question([] {});
+  known_map_.petitions().on_heard([] {});
 }
 
 std::stop_source FollowerThread::begin_round() {
@@ -67,7 +69,7 @@ void FollowerThread::follow(std::promise<void>& looked, const std::stop_token& s
     pause_for(known ? kLeastGap : retry, round.get_token());
     retry = known ? kFirstRetry : std::min(2 * retry, kLongestGap);
     if (known && !round.stop_requested())
-      stores_.map->wait(*known, follower_.is_draining() ? kWhileDraining : kLongestGap, round.get_token());
+      stores_.map->wait(*known, follower_.is_to_look_soon() ? kSoon : kLongestGap, round.get_token());
     if (stop.stop_requested()) return;
   }
 }

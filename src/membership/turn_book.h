@@ -15,6 +15,8 @@ struct TurnBook {
   /// Throws InputError, also for that of another pool.
   TurnBook(const protocol::Settings& settings, const std::string& json);
   std::string json(const protocol::Settings& settings) const;
+  node::Turn turn_of(int site) const { return turns.contains(site) ? turns.at(site) : node::Turn{}; }
+  node::FolderId folder_of(NodeId node) const { return folders.contains(node) ? folders.at(node) : 0; }
   /// The upper node that has the site, or had it last.
   int upper_of(int site, const protocol::Settings& settings) const {
     const auto turn = turns.find(site);

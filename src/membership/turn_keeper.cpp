@@ -14,15 +14,64 @@ void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, co
     const node::Turns::Wishes wishes = turns.wishes();
     TurnBook book = book_;
     for (const auto& [site, swap] : wishes.swaps) {
-      const auto found = book.turns.find(site);
-      if ((found == book.turns.end() ? node::Turn{} : found->second) == swap.from) book.turns[site] = swap.to;
+      if (book.turn_of(site) == swap.from) book.turns[site] = swap.to;
     }
     Folders folders;
     for (const auto& [site, folder] : wishes.folders) folders[NodeId::site(site)] = folder;
     const std::optional<PoolMap> after = map ? replace_folders(folders, *map, book, stop) : std::nullopt;
+    used_.note(book_, book);
     if (!write(std::move(book), stop)) continue;
     turns.set_stored(book_.turns, asked);
     if (after) note_entered(folders, *after);
+    if (after || !map) return;
+  }
+}
+
+Petition TurnKeeper::petition_for(node::Turns& turns, const std::optional<PoolMap>& map,
+                                  const std::stop_token& stop) {
+  const std::uint64_t asked = turns.asked();
+  read(stop);
+  turns.set_stored(book_.turns, asked);
+  const node::Turns::Wishes wishes = turns.wishes();
+  Petition petition;
+  TurnBook book = book_;
+  for (const auto& [site, swap] : wishes.swaps) {
+    if (book.turn_of(site) != swap.from) continue;
+    // As the server will find it, with any adoption that this node has used.
+    petition.from.turns[site] = turn_book_of(*stores_.turns, stored_, *settings_).turn_of(site);
+    petition.to.turns[site] = book.turns[site] = swap.to;
+  }
+  used_.note(book_, book);
+  for (const auto& [index, folder] : wishes.folders) {
+    const NodeId site = NodeId::site(index);
+    if (!map || folder == 0 || folder == book.folder_of(site) || map->is_retired(site, folder)) continue;
+    petition.from.folders[site] = book.folder_of(site);
+    petition.to.folders[site] = folder;
+  }
+  return petition;
+}
+
+void TurnKeeper::grant(const std::map<int, Petition>& petitions,
+                       const std::function<bool(int site)>& is_allowed, const std::optional<PoolMap>& map,
+                       const std::stop_token& stop) {
+  std::set<int> allowed;
+  for (int tries = 0; tries < kTries; ++tries) {
+    read(stop);
+    TurnBook book = book_;
+    Folders folders;
+    for (const auto& [index, asked] : petitions) {
+      const NodeId site = NodeId::site(index);
+      const bool swaps = asked.to.turns.contains(index) && book.turn_of(index) == asked.from.turn_of(index);
+      const bool enters =
+          asked.to.folders.contains(site) && book.folder_of(site) == asked.from.folder_of(site);
+      if ((!swaps && !enters) || (!allowed.contains(index) && !is_allowed(index))) continue;
+      allowed.insert(index);
+      if (swaps) book.turns[index] = asked.to.turn_of(index);
+      if (enters) folders[site] = asked.to.folder_of(site);
+    }
+    const std::optional<PoolMap> after = map ? replace_folders(folders, *map, book, stop) : std::nullopt;
+    if (!write(std::move(book), stop)) continue;
+    if (after) known_.learn(*after, book_);
     if (after || !map) return;
   }
 }
@@ -58,7 +107,6 @@ void TurnKeeper::read(const std::stop_token& stop) {
 }
 
 bool TurnKeeper::write(TurnBook book, const std::stop_token& stop) {
-  used_.note(book_, book);
   if (book == book_) return true;
   std::string text = book.json(*settings_);
   if (!stores_.turns->replace(stored_, text, stop)) return false;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "membership/known_folders.h"
+#include "membership/petition.h"
 #include "membership/used_adoptions.h"
 
 namespace ranpool::membership {
@@ -21,6 +22,11 @@ class TurnKeeper {
   /// Reads the turns, and grants all of the node's wishes with one write. `map` is as last read, if it has
   /// been.
   void serve(node::Turns& turns, const std::optional<PoolMap>& map, const std::stop_token& stop);
+  /// In its place, for a DU: reads the turns, and returns what a server is to write.
+  Petition petition_for(node::Turns& turns, const std::optional<PoolMap>& map, const std::stop_token& stop);
+  /// Writes what these ask for, by site. `is_allowed` is asked once for each that would change something.
+  void grant(const std::map<int, Petition>& petitions, const std::function<bool(int site)>& is_allowed,
+             const std::optional<PoolMap>& map, const std::stop_token& stop);
   /// Gives these folders their places. False if another writer came first.
   bool enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop);
   /// Whether it lacks retired folders, which `enter` gives it again.

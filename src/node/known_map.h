@@ -14,6 +14,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "node/petitions.h"
 #include "node/turns.h"
 
 namespace ranpool::protocol {
@@ -149,6 +150,8 @@ class KnownMap {
     wake_ = std::move(wake);
   }
 
+  Petitions& petitions() { return petitions_; }
+
   /// Moves with `members` and `warrants`, and takes no lock.
   std::uint64_t changes() const { return changes_; }
   MapVersion version() const { return version_; }
@@ -163,6 +166,7 @@ class KnownMap {
 
   mutable std::mutex lock_;
   Members members_;
+  Petitions petitions_;
   std::map<int, Drained> drained_;
   std::map<NodeId, std::vector<FolderId>> retired_;
   std::optional<Warrants> warrants_ = Warrants{};

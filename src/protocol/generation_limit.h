@@ -17,4 +17,10 @@ constexpr bool is_released(Generation generation, Nanos now) {
   return generation <= generation_of(~Seq{0}) / 2 + std::max<Nanos>(now, 0) / kEach;
 }
 
+/// The same for the number of a warrant or a turn, which a DU raises by its own word.
+constexpr bool is_count_released(std::uint32_t count, Nanos now) {
+  constexpr Nanos kEach = millis(250);
+  return count <= UINT32_MAX / 2 + std::max<Nanos>(now, 0) / kEach;
+}
+
 }  // namespace ranpool::protocol

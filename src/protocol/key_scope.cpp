@@ -1,9 +1,11 @@
 #include "protocol/key_scope.h"
 
 #include "node/revocations.h"
+#include "protocol/generation_limit.h"
 #include "protocol/incarnation_messages.h"
 #include "protocol/ledger_messages.h"
 #include "protocol/outbox.h"
+#include "protocol/petition_messages.h"
 #include "protocol/revocation_messages.h"
 
 namespace ranpool::protocol {
@@ -22,7 +24,13 @@ bool are_all_of(int site, const Settings& settings, Bytes payload) {
   });
 }
 
-bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper) {
+template <typename Entry>
+bool are_released(Warrant::Number Entry::*warrant, Bytes payload, Nanos now) {
+  return for_each_entry<Entry>(payload,
+                               [&](const Entry& entry) { return is_count_released(entry.*warrant, now); });
+}
+
+bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper, Nanos now) {
   const int site = from_upper.envelope.from.index();
   return fronthaul::for_each_message(from_upper.messages, [&](std::uint8_t type, Bytes payload) {
     switch (type) {
@@ -35,11 +43,12 @@ bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper) 
       case Lacking::kType:
         return are_all_of<Lacking>(site, settings, payload);
       case Warrant::kType:
-        return are_all_of<Warrant>(site, settings, payload);
+        return are_all_of<Warrant>(site, settings, payload) && are_released(&Warrant::number, payload, now);
       case Census::kType:
-        return are_all_of<Census>(site, settings, payload);
+        return are_all_of<Census>(site, settings, payload) && are_released(&Census::warrant, payload, now);
       // Their readers know who has the master.
       case Hello::kType:
+      case Petition::kType:
       case Ping::kType:
       case Pong::kType:
       case Superseded::kType:
@@ -87,7 +96,7 @@ bool KeyScope::covers(Context& context, const node::Datagram& datagram) const {
   if (context.settings.has_master(from)) return true;
   if (revocations_ != nullptr && !revocations_->are_known) return false;
   if (from.kind() == NodeKind::kSite || context.self.kind() == NodeKind::kSite ||
-      is_of_own_site(context.settings, datagram))
+      is_of_own_site(context.settings, datagram, context.now))
     return true;
   context.count(node::Counter::bad_messages);
   return false;

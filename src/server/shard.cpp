@@ -3,6 +3,7 @@
 #include "protocol/clock_check.h"
 #include "protocol/subject.h"
 #include "server/downlink/downlink.h"
+#include "server/petition_desk.h"
 #include "server/storage/census.h"
 #include "server/storage/drain.h"
 #include "server/storage/recovery.h"
@@ -42,6 +43,7 @@ class Shard final : public node::Node {
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
+    if (petitions_.take(datagram)) return;
     // One that has left still answers for what it holds, until that is confirmed.
     const bool is_deaf = drain_.has_left() && datagram.envelope.from.kind() != NodeKind::kUpper;
     if (is_deaf || store_.is_catching_up() || !context_.accepts(datagram)) return;
@@ -265,6 +267,7 @@ class Shard final : public node::Node {
   Drain drain_;
   Recovery recovery_;
   CensusTaker census_;
+  PetitionDesk petitions_{context_};
   ClockCheck clock_;
   SlotTimer ticks_;
 };

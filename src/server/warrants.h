@@ -23,7 +23,13 @@ class Warrants {
   /// The word of the site's upper node, which has that version of the map. Returns the highest that is known
   /// now.
   Number on_upper(int site, Number number, node::MapVersion map);
-  void raise(int site, Number number) { sites_[site].least = std::max(sites_[site].least, number); }
+  void raise(int site, Number number) {
+    OfSite& its = sites_[site];
+    if (number <= its.least) return;
+    its.least = number;
+    // It was said of an earlier warrant, perhaps under a key that is now revoked.
+    its.held_in = 0;
+  }
   void on_plan(int site, RunId run, const protocol::Warrant& warrant) {
     sites_[site].run = run;
     sites_[site].shown = warrant;

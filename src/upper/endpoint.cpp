@@ -8,6 +8,7 @@
 #include "protocol/clock_check.h"
 #include "protocol/subject.h"
 #include "upper/intake_limit.h"
+#include "upper/petitioner.h"
 #include "upper/submission.h"
 #include "upper/submission_limit.h"
 #include "upper/succession.h"
@@ -75,6 +76,7 @@ class Endpoint final : public node::Node {
     return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
       if (is_stale_) return;
       follow_configuration();
+      if (context_.settings.dus) petitioner_.tick();
       succession_ ? take_sites() : take_turns();
       if (is_serving_) tick();
     }));
@@ -422,6 +424,7 @@ class Endpoint final : public node::Node {
   ServerLinks servers_;
   Calls calls_{context_, application_};
   Boots boots_{context_};
+  Petitioner petitioner_{context_};
   SiteLink::Shared shared_{context_, calls_, servers_, boots_};
   Seats seats_;
   std::optional<Succession> succession_;  ///< without one, it has the sites that are dealt to it

@@ -40,7 +40,8 @@ def lines_of(du: Node) -> list[Line]:
 
 class Du(FaultTest):
     def configured(self, dus: int = 1, settings: Mapping[str, Word] | None = None) -> Pool:
-        pool = self.use(Pool(sites=dus, uppers=dus, settings=CELL | dict(settings or {}), dus=True))
+        settings = CELL | {"pool.dus": "true"} | dict(settings or {})
+        pool = self.use(Pool(sites=dus, uppers=dus, settings=settings, dus=True, etcd=True))
         for du in pool.sites:
             du.other_command = [BUILD / "examples" / "du" / "small_du", du.folder, du.index, 1e6]
             du.options = ["--log", log_of(du), "--keys", du.keys, "--state", du.state]
@@ -140,6 +141,27 @@ class Du(FaultTest):
         pool.resume(pool.site)
         self.expect_service(pool)
         self.stop_and_judge(pool)
+
+    def expect_refusal(self, pool: Pool, advice: str) -> None:
+        pool.site.may_exit = True
+        pool.start(pool.site)
+        pool.expect("it ends", lambda: not pool.site.is_running)
+        self.assertIn(advice, pool.site.log())
+
+    def test_du_that_would_need_the_master_key_is_refused(self) -> None:
+        self.expect_refusal(self.configured(settings={"pool.dus": "false"}), "Set pool.dus: true")
+
+    def test_du_that_can_write_the_store_is_refused(self) -> None:
+        pool = self.configured()
+        assert pool.etcd
+        pool.etcd.write_settings(pool.site.folder, "root")
+        self.expect_refusal(pool, "a user that may only read")
+        self.assertEqual(pool.etcd.text(""), "")
+
+    def test_du_that_can_write_a_shared_folder_is_refused(self) -> None:
+        pool = self.configured()
+        (pool.site.folder / "etcd.yaml").unlink()
+        self.expect_refusal(pool, "Keep the map in etcd")
 
     def test_du_whose_ledger_is_gone_is_told_how_to_go_on(self) -> None:
         pool = self.start(self.configured())

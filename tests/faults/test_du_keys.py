@@ -1,7 +1,33 @@
-"""A DU's host has only its site's key."""
+"""A DU's host has only its site's key, and may only read the map's store."""
 
-from harness import FaultTest, Pool, now, open_bug
+import json
+import struct
+from typing import Any
+
+from harness import TIME_SCALE, FaultTest, Pool, now
 from harness.keys import STEPS, copy_to, give_own_keys, keys, rejected
+from harness.peer import FaultySite, Message
+
+WARRANT, PETITION, MOST = 145, 222, 2**32 - 1
+Book = dict[str, Any]
+
+
+def book_of(pool: Pool) -> Book:
+    assert pool.etcd
+    return dict(json.loads(pool.etcd.text(f"/turns/{pool.epoch_s * 10**9}")))
+
+
+def petition(
+    pool: Pool, site: str, folder: str = "", drained: tuple[str, ...] = (), **turn: object
+) -> Message:
+    """For these changes of what the store has of that site."""
+    book = book_of(pool)
+    was, its = book["turns"][site], book["folders"][site]
+    before = {"format": 1, "turns": {site: was}, "folders": {site: its}}
+    after = {"format": 1, "turns": {site: was | turn}, "folders": {site: folder or its}}
+    version = pool.map_version() if drained else 0
+    text = json.dumps({"from": before, "to": after, "drained": drained, "drained_in": version}).encode()
+    return PETITION, struct.pack(">H", len(text)) + text
 
 
 class DuKeys(FaultTest):
@@ -56,8 +82,86 @@ class DuKeys(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("S1100")
     def test_dus_host_removes_no_other_site(self) -> None:
         pool = self.of_dus()
         ran = pool.command("remove", pool.site, "--force", on=pool.uppers[1], check=False)
         self.assertNotEqual(ran.status, 0, "what a DU needs of the store lets it remove another")
+
+    def test_servers_write_all_that_a_du_needs(self) -> None:
+        pool = self.of_dus()
+        assert pool.etcd
+        etcd, site, upper = pool.etcd, pool.site, pool.upper
+        pool.expect("the store has the configuration", lambda: etcd.text("/config"))
+        pool.cut_from_etcd(pool.servers[0])
+        pool.drain(site)
+        pool.add(site)
+        pool.expect_service()
+        pool.drain(site)
+        old = book_of(pool)["folders"][site.name]
+        pool.stop(site, upper)
+        pool.destroy(site, upper)
+        give_own_keys(site)
+        self.assertTrue(pool.start_adopting())
+        pool.start(site)
+        pool.add(site)
+        pool.expect_service()
+        pool.expect("the old host is retired", lambda: old in etcd.text(""))
+        pool.expect("the store shows the page", lambda: "paging" in pool.command("status").output)
+        pool.accept()
+        pool.expect("it clears", lambda: not upper.metric("ledgers_behind"))
+
+    def faulty_du(self, pool: Pool) -> FaultySite:
+        pool.until("the folders are entered", lambda: {"site-0", "site-1"} <= set(book_of(pool)["folders"]))
+        faulty = FaultySite(pool, pool.uppers[1])
+        pool.kill(pool.sites[1], pool.uppers[1])
+        return faulty
+
+    def test_faulty_du_changes_nothing_of_another_site_and_fills_no_store(self) -> None:
+        pool = self.of_dus()
+        faulty, server = self.faulty_du(pool), pool.servers[0]
+        pool.kill(pool.site, pool.upper)
+        pool.command("drain", pool.site)
+        pool.until_map_is_read(server)
+        before = book_of(pool)
+        for message in (
+            petition(pool, "site-0", value="77"),
+            petition(pool, "site-0", folder="77"),
+            petition(pool, "site-1", drained=("site-0",)),
+            petition(pool, "site-1", upper="upper-0", boot="1", term=1),
+            petition(pool, "site-1", adoption="1", adopted_ledgers={"upper-1": "0"}),
+            petition(pool, "site-1", number=0),
+            petition(pool, "site-1", number=MOST),
+            petition(pool, "site-1", warrant=MOST),
+        ):
+            bad = server.metric("bad_messages_total")
+            faulty.send(server, message)
+            pool.expect("it is refused", lambda: server.metric("bad_messages_total") > bad)  # noqa: B023
+        self.assertEqual(book_of(pool)["turns"], before["turns"])
+        first, since = before["turns"]["site-1"]["number"], now()
+        for _ in range(100):
+            number = book_of(pool)["turns"]["site-1"]["number"]
+            faulty.send(server, petition(pool, "site-1", number=number + 1))
+            pool.allow(0.03 / TIME_SCALE)
+        self.assertTrue(0 < number - first <= 33 + (now() - since) * TIME_SCALE / 5, number - first)
+
+    def test_revocation_ends_what_a_faulty_du_has_raised(self) -> None:
+        pool = self.of_dus()
+        faulty, site, upper = self.faulty_du(pool), pool.sites[1], pool.uppers[1]
+        highest = MOST // 2 + faulty.air_ns() // 250_000_000 - 1
+
+        def has_raised_it() -> bool:
+            for server in pool.servers:
+                for number in MOST, highest & ~1:
+                    faulty.send(server, (WARRANT, struct.pack(">HII", 1, number, MOST)))
+                    faulty.send(server, petition(pool, site.name, number=number, warrant=number))
+            return bool(book_of(pool)["turns"][site.name]["number"] >= highest & ~1)
+
+        pool.until("it has raised all that it may", has_raised_it)
+        keys(pool, "revoke", site.name)
+        copy_to(*pool.servers, site)
+        pool.until("the servers know", lambda: all(one.metric("key_version") for one in pool.servers))
+        faulty.send(pool.servers[0], petition(pool, site.name, folder="77", value="77"))
+        pool.expect("its petition is rejected", lambda: rejected(pool.servers[0]))
+        pool.start(site, upper)
+        pool.expect_service()
+        pool.judge(may_alarm=True)

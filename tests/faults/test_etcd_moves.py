@@ -1,7 +1,8 @@
 """Nodes follow the map again soon after etcd is back, whatever became of their connections."""
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool
 from harness.host import Host
+from harness.store import CERTIFICATE, PRIVATE_KEY, make_certificate
 from harness.system import ROOT, spawn
 
 
@@ -10,12 +11,8 @@ class EtcdMoves(FaultTest):
         pool = self.use(Pool())
         old, new = (pool.network.add_host(name) for name in ("etcd-old", "etcd-new"))
         pool.network.announce()
-        key, certificate = ROOT / "etcd.key", ROOT / "etcd.crt"
-        run(
-            *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"),
-            *("-subj", "/O=etcd", "-keyout", key, "-out", certificate, "-addext"),
-            f"subjectAltName=DNS:etcd-1,IP:{old.address},IP:{new.address}",
-        )
+        key, certificate = PRIVATE_KEY, CERTIFICATE
+        make_certificate(f"DNS:etcd-1,IP:{old.address},IP:{new.address}")
         for folder in pool.folders():
             (folder / "etcd.yaml").write_text(f"endpoints: [https://etcd-1:2379]\nca_file: {certificate}\n")
 

@@ -1,7 +1,10 @@
 // What a DU that keeps no rule can do in the name of its upper node.
 #include "protocol/incarnation_messages.h"
+#include "protocol/ledger_messages.h"
 #include "protocol/tenure_messages.h"
+#include "protocol/warrant_messages.h"
 #include "server/small_pool.h"
+#include "server/warrants.h"
 
 namespace ranpool::server {
 namespace {
@@ -32,6 +35,27 @@ TEST_F(FaultyDu, FreesNoBlockOfAnotherSite) {
   EXPECT_EQ(stage.counter(kOwner, Counter::bad_messages), 2);
   stage.say({kUpper}, kOwner, confirm);
   EXPECT_EQ(stage.counter(kOwner, Counter::held_blocks), 0);
+}
+
+TEST_F(FaultyDu, LeavesWarrantsForItsSitesNextHost) {
+  stage.say({kUpper}, kOwner, protocol::Warrant{.number = UINT32_MAX});
+  stage.say({kUpper}, kOwner, protocol::Census{.warrant = UINT32_MAX});
+  cell.add(kSlot, kUser, 0);
+  EXPECT_EQ(end_of(kSlot), history::End::kAcked);
+}
+
+TEST_F(FaultyDu, DoesNotKeepItsSitesNextHostFromBeingRemoved) {
+  fake::Host host;
+  protocol::Context context(stage.settings, kOwner, host, 1 << 20, 0);
+  Relayer relayer(context);
+  Warrants warrants(context, relayer);
+  warrants.on_upper(0, 2, UINT32_MAX);
+  warrants.on_upper(0, 4, 0);
+  warrants.on_plan(0, 7, {.number = 4});
+  ASSERT_TRUE(warrants.admits(0, 7));
+  host.known_map().learn({1, {{NodeId::site(0), {.is_out = true, .since = 1}}}});
+  warrants.grow();
+  EXPECT_FALSE(warrants.admits(0, 7));
 }
 
 TEST_F(FaultyDu, NeitherRestartsNorRetiresAServer) {

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "api/du/confinement.h"
 #include "api/du/exchange.h"
 #include "api/durable_application.h"
 #include "config/deployment.h"
@@ -19,11 +20,12 @@ namespace fs = std::filesystem;
 // No answer waits for the ledger. A server waits three times as long before it relays a block again.
 constexpr Time kSyncInterval(millis(4));
 
-protocol::Settings settings_in(const fs::path& folder) {
+protocol::Settings settings_in(const fs::path& folder, int site) {
   config::Deployment deployment = config::read_deployment(folder);
   daemon::take_applied(deployment, folder);
   if (deployment.transport != config::Transport::kUdp)
     throw InputError("a DU is two nodes in one process, so fronthaul.transport must be udp");
+  require_confined(folder, deployment.settings, site);
   return deployment.settings;
 }
 
@@ -67,7 +69,7 @@ std::jthread start_node(const Options& options, NodeId node, Exchange& exchange,
 struct Client::Parts {
   explicit Parts(const Options& options)
       : pool(options.folder, {}),
-        layout(settings_in(options.folder), options.site),
+        layout(settings_in(options.folder, options.site), options.site),
         time_scale(live::read_address_book(fs::path(options.folder) / daemon::kAddressBookFile).time_scale),
         application(options.ledger.empty() ? fmt::format("{}/upper-{}.ledger", options.folder, options.site)
                                            : options.ledger,

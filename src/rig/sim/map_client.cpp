@@ -49,9 +49,11 @@ void MapClient::start(node::Counters& counters, node::FolderId folder) {
   settings_ = &log_.growth.settings(saved_);
   const std::vector<NodeId> spares = log_.growth.known_in(saved_, log_.spares);
   known_map_.emplace(spares);
-  turns_.emplace().on_wish([this] {
+  const auto wake = [this] {
     if (!std::exchange(has_wish_, true)) lane_.add(lane_.now() + kWishDelay, this, 0);
-  });
+  };
+  turns_.emplace().on_wish(wake);
+  known_map_->petitions().on_heard(wake);
   membership::Follower::Process process{
       {{id_, &counters, folder}}, &*known_map_, [this](NodeId node) -> node::Duty& { return duty(node); }};
   process.spares = spares;

@@ -59,7 +59,7 @@ class MapClient final : private Actor {
   const protocol::Settings& settings_at_start() const { return *settings_; }
   void look() { follower_->look({}); }
   bool has_started() const { return follower_.has_value(); }
-  bool is_draining() const { return follower_ && follower_->is_draining(); }
+  bool is_to_look_soon() const { return follower_ && follower_->is_to_look_soon(); }
 
   node::Duty& duty(NodeId node) { return duties_[node]; }
   node::KnownMap& known_map() { return *known_map_; }

@@ -109,7 +109,7 @@ void MapPlayer::look(NodeId id) {
   if (!hosts_.is_running(id) || !client(id).has_started()) return;
   client(id).look();
   spread_news();
-  if (!client(id).is_draining() || !due_to_report_.insert(id).second) return;
+  if (!client(id).is_to_look_soon() || !due_to_report_.insert(id).second) return;
   hosts_.at(hosts_.now() + kWhileDraining, [this, id] {
     due_to_report_.erase(id);
     look(id);

@@ -112,9 +112,9 @@ def hand_to(node: Node, *datagrams: bytes) -> None:
 
 class FaultySite:
     def __init__(self, pool: Pool, site: Node) -> None:
-        """Of a pool that runs, and has the keys that it began with."""
+        """Of a pool that runs, and has the keys that it began with. It may be a DU's upper node too."""
         epoch = re.findall(r"epoch_ns: (\d+)", (site.folder / "network.yaml").read_text())[0]
-        secret = bytes.fromhex((ROOT / "keys" / site.name).read_text())
+        secret = bytes.fromhex((ROOT / "keys" / f"site-{site.index}").read_text())
         self.key = hmac.digest(secret, f"epoch {epoch}".encode(), "sha256")[:16]
         self.fingerprint = tap(pool.upper, lambda one: one.fingerprint)[0].fingerprint
         self.pool, self.id, self.life, self.boot, self.count = pool, id_of(site), 1000, 12345, 0

@@ -61,13 +61,13 @@ class Pool:
         """Each node has a host, with a copy of the folder. With `one_host`, all share one, and loopback.
 
         With `server_hosts`, the servers are dealt in turn to so many hosts.
-        With `dus`, each upper node is on its site's host.
+        With `dus`, each upper node is on its site's host, which may only read etcd.
         `settings` are a scenario's keys. The spares are the last of their kind. The kinds in `rig`, `site` or
         `upper`, are the program's own, and leave no record. `configure` are more options for that command.
         """
         self.patience_s = self.promise_patience_s = PATIENCE_S
         self.network = Network()
-        self.etcd = Etcd() if etcd else None
+        self.etcd = Etcd(is_secure=dus) if etcd else None
         counts = {"server": servers, "site": sites, "upper": uppers}
         names = [f"{kind}-{index}" for kind, count in counts.items() for index in range(count)]
         shared = self.network.add_host("host") if one_host else None
@@ -97,8 +97,10 @@ class Pool:
         if not rig:
             shutil.move(self.folder / "scenario.yaml", ROOT / "scenario.yaml")
         if self.etcd:
-            (self.folder / "etcd.yaml").write_text(f"endpoints: [{self.etcd.url}]\n")
             self.until("etcd answers", self.etcd.answers)
+            if dus:
+                self.etcd.add_users()
+            self.etcd.write_settings(self.folder)
         for node in [] if shared else self.nodes:
             self.install(node.host)
 
@@ -120,6 +122,8 @@ class Pool:
     def install(self, host: Host) -> None:
         """Copies the operator's folder to it."""
         shutil.copytree(self.folder, host.folder, dirs_exist_ok=True)
+        if self.etcd and self.etcd.has_users and any(site.host is host for site in self.sites):
+            self.etcd.write_settings(host.folder, "reader")
 
     def folders(self) -> list[Path]:
         return list(dict.fromkeys([self.folder, *(node.folder for node in self.nodes)]))
