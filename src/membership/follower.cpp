@@ -50,6 +50,7 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
   // A peer may have told it, before a read that hangs or during one.
   stop_retired();
   take_petitions();
+  note_served();
   std::optional<MapStore::Stored> stored = follow_map(stop);
   stop_retired();
   keep_turns(stored.has_value(), stop);
@@ -69,17 +70,18 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
       keeper_.serve(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
     } else if (has_map) {
       read_warrants(stop);
-      enter_folder(stop);
+      enter_server(stop);
     }
     grant_petitions(has_map, stop);
     if (turn_trouble_.end()) process_.log(false, "the store of turns is back");
   } catch (const std::exception& error) {
     if (stop.stop_requested() || !turn_trouble_.is_news(error.what())) return;
-    process_.log(true, fmt::format("{}: {}",
-                                   process_.turns != nullptr
-                                       ? "cannot take a turn, which an upper node needs to start"
-                                       : "cannot enter its folder's id, so it retires no earlier one yet",
-                                   error.what()));
+    process_.log(
+        true, fmt::format("{}: {}",
+                          process_.turns != nullptr ? "cannot take a turn, which an upper node needs to start"
+                                                    : "cannot enter its folder's id or its start, so it "
+                                                      "retires no earlier one yet, and needs the upper nodes",
+                          error.what()));
   }
 }
 
@@ -112,22 +114,38 @@ bool Follower::has_server() const {
 void Follower::read_warrants(const std::stop_token& stop) {
   const Nanos asked = process_.known_map->warrants_asked();
   if (!has_server() || (has_read_warrants_ && asked == process_.known_map->warrants_date())) return;
-  node::KnownMap::Warrants warrants;
   const TurnBook book = turn_book_of(*turn_store_, turn_store_->read(stop), *settings_);
-  for (const auto& [site, turn] : book.turns) warrants[site] = turn.warrant;
+  node::KnownMap::Warrants warrants{{}, book.starts()};
+  for (const auto& [site, turn] : book.turns) warrants.by_site[site] = turn.warrant;
+  const auto own = book.servers.find(process_.nodes.front().id.index());
+  entered_ = own == book.servers.end() ? node::Start{} : own->second.start;
   process_.known_map->learn_warrants(std::move(warrants));
   process_.known_map->date_warrants(asked);
   has_read_warrants_ = true;
 }
 
+void Follower::note_served() {
+  if (!has_server()) return;
+  if (const node::OwnStart own = process_.known_map->own_start(); own.has_served)
+    keeper_.note_began(process_.nodes.front().folder, *own.began);
+}
+
 // Only while it hears its peers: a start that does not have the address replaces nothing.
-void Follower::enter_folder(const std::stop_token& stop) {
-  if (process_.nodes.empty() || (has_entered_folder_ && !keeper_.has_forgotten(*obeyed_))) return;
+void Follower::enter_server(const std::stop_token& stop) {
+  if (!has_server()) return;
   const auto& [id, counters, folder] = process_.nodes.front();
-  if (id.kind() != NodeKind::kServer || folder == 0) return;
   const std::int64_t heard = counters->get(node::Counter::fresh_datagrams);
-  if (std::exchange(heard_, heard) != heard)
-    has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop);
+  if (std::exchange(heard_, heard) == heard) return;
+  const node::OwnStart own = process_.known_map->own_start();
+  // It serves nobody until it knows the time.
+  if (own.start.life != 0 && !own.began) return;
+  if (folder != 0 && (!has_entered_folder_ || keeper_.has_forgotten(*obeyed_)))
+    has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop, own);
+  if (own.start == offered_ && (own.start == entered_ || !own.is_awaited)) return;
+  keeper_.enter_start(id, own, stop);
+  offered_ = own.start;
+  has_read_warrants_ = false;
+  read_warrants(stop);
 }
 
 std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop) {

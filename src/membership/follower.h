@@ -72,7 +72,8 @@ class Follower {
   void take_petitions();
   void grant_petitions(bool has_map, const std::stop_token& stop);
   void read_warrants(const std::stop_token& stop);
-  void enter_folder(const std::stop_token& stop);
+  void note_served();
+  void enter_server(const std::stop_token& stop);
   void stop_retired();
   bool is_retired(NodeId node) const { return retired_.contains(node); }
   void obey(const PoolMap& pool_map);
@@ -87,6 +88,8 @@ class Follower {
   std::vector<NodeId> followed_;  ///< its own servers and sites, or those that its upper node may speak for
   std::optional<PoolMap> obeyed_;
   std::set<NodeId> retired_;  ///< of its own
+  node::Start offered_;       ///< to the store
+  node::Start entered_;       ///< as last read
   bool has_entered_folder_ = false;
   bool has_read_warrants_ = false;  ///< since the map last changed
   std::int64_t heard_ = 0;          ///< datagrams, at the last look

@@ -20,6 +20,7 @@ KnownFolders::KnownFolders(const protocol::Settings& settings, std::shared_ptr<M
       if (const auto node = NodeId::parse(name))
         std::ranges::transform(ids, std::back_inserter(retired_[*node]), id_of);
     }
+    if (document.contains("own")) own_ = {id_of(document.at("own")), document.at("began_ns").get<Nanos>()};
   } catch (const std::exception&) {
     // The store and the other nodes have it too.
     is_saved_ = false;
@@ -49,6 +50,17 @@ void KnownFolders::learn(const PoolMap& map, const TurnBook& book) {
     retired_ = map.retired();
     is_saved_ = false;
   }
+  save();
+}
+
+void KnownFolders::note_began(node::FolderId folder, Nanos began) {
+  if (folder == own_.first || std::ranges::count(present_, folder, &ByNode::value_type::second) > 0) return;
+  own_ = {folder, began};
+  is_saved_ = false;
+  save();
+}
+
+void KnownFolders::save() {
   try {
     is_saved_ = is_saved_ || !saved_ || saved_->replace(saved_->read({}), json(), {});
   } catch (const std::runtime_error&) {
@@ -63,6 +75,10 @@ std::string KnownFolders::json() const {
   for (const auto& [node, id] : present_) document["present"][node.name()] = text_of_id(id);
   for (const auto& [node, ids] : retired_) {
     for (const node::FolderId id : ids) document["retired"][node.name()].push_back(text_of_id(id));
+  }
+  if (own_.first != 0) {
+    document["own"] = text_of_id(own_.first);
+    document["began_ns"] = own_.second;
   }
   return document.dump() + '\n';
 }

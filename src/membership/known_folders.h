@@ -21,14 +21,22 @@ class KnownFolders {
   void restore(PoolMap& map, TurnBook& book) const;
   /// Of a store that lacks nothing. A failure to save is tried again at the next call.
   void learn(const PoolMap& map, const TurnBook& book);
+  /// This server first ran from its folder at that air time. If the store has never had the folder, only that
+  /// tells it from a new one.
+  void note_began(node::FolderId folder, Nanos began);
+  std::optional<Nanos> began(node::FolderId folder) const {
+    return folder == own_.first ? std::optional(own_.second) : std::nullopt;
+  }
 
  private:
+  void save();
   std::string json() const;
 
   std::int64_t epoch_;
   std::shared_ptr<MapStore> saved_;
   ByNode present_;
   PoolMap::Retired retired_;
+  std::pair<node::FolderId, Nanos> own_;
   bool is_saved_ = true;
 };
 

@@ -66,9 +66,22 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
         throw InputError(name + " is with an upper node that this pool does not have");
     }
     for (const auto& [name, id] : document.at("folders").items()) folders[node_named(name)] = id_of(id);
+    const Json starts = document.value("starts", Json::object());
+    for (const auto& [name, its] : starts.items()) {
+      servers[node_named(name).index()] = {{id_of(its.at("boot")), number(its, "life")},
+                                           number(its, "repaid_in"),
+                                           id_of(its.at("folder")),
+                                           its.at("began_ns").get<Nanos>()};
+    }
   } catch (const Json::exception& error) {
     throw InputError(error.what());
   }
+}
+
+node::Starts TurnBook::starts() const {
+  node::Starts all;
+  for (const auto& [server, its] : servers) all[server] = its.start;
+  return all;
 }
 
 std::string TurnBook::json(const protocol::Settings& settings) const {
@@ -90,6 +103,13 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
     entry["term"] = turn.holder.term;
   }
   for (const auto& [node, id] : folders) document["folders"][node.name()] = text_of_id(id);
+  for (const auto& [server, its] : servers) {
+    document["starts"][NodeId::server(server).name()] = {{"boot", text_of_id(its.start.boot)},
+                                                         {"life", its.start.life},
+                                                         {"repaid_in", its.repaid_in},
+                                                         {"folder", text_of_id(its.folder)},
+                                                         {"began_ns", its.folder_began}};
+  }
   return document.dump() + '\n';
 }
 

@@ -11,6 +11,16 @@ namespace ranpool::membership {
 /// Which ledger and which folder has each place. It lies beside the map, since it changes with every start of
 /// a site, and every node reads every change of the map.
 struct TurnBook {
+  /// Only that server writes it.
+  struct Server {
+    node::Start start;
+    Life repaid_in = 0;  ///< rises with each entry, so that a server that crashes in a loop writes seldom
+    /// The last folder that it has entered, and the air time at which it first ran from that.
+    node::FolderId folder = 0;
+    Nanos folder_began = 0;
+    bool operator==(const Server&) const = default;
+  };
+
   TurnBook() = default;
   /// Throws InputError, also for that of another pool.
   TurnBook(const protocol::Settings& settings, const std::string& json);
@@ -28,10 +38,12 @@ struct TurnBook {
     return upper_of(site, settings) == upper ||
            (turns.contains(site) && turns.at(site).refused.contains(upper));
   }
+  node::Starts starts() const;
   bool operator==(const TurnBook&) const = default;
 
   node::Turns::BySite turns;
   std::map<NodeId, node::FolderId> folders;
+  std::map<int, Server> servers;
 };
 
 }  // namespace ranpool::membership

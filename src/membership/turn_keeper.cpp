@@ -4,13 +4,17 @@ namespace ranpool::membership {
 namespace {
 // Each lost race means that another writer succeeded. The next look tries again.
 constexpr int kTries = 8;
+// A life counts the seconds of the pool's age, or more.
+constexpr Life kLivesPerEntry = 3600;
+constexpr Life kBurstOfEntries = 16;
+constexpr Nanos kSaidEvery = millis(25);
 }  // namespace
 
 void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, const std::stop_token& stop) {
   for (int tries = 0; tries < kTries; ++tries) {
     const std::uint64_t asked = turns.asked();
     read(stop);
-    turns.set_stored(book_.turns, asked);
+    turns.set_stored(book_.turns, asked, book_.starts());
     const node::Turns::Wishes wishes = turns.wishes();
     TurnBook book = book_;
     for (const auto& [site, swap] : wishes.swaps) {
@@ -21,7 +25,7 @@ void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, co
     const std::optional<PoolMap> after = map ? replace_folders(folders, *map, book, stop) : std::nullopt;
     used_.note(book_, book);
     if (!write(std::move(book), stop)) continue;
-    turns.set_stored(book_.turns, asked);
+    turns.set_stored(book_.turns, asked, book_.starts());
     if (after) note_entered(folders, *after);
     if (after || !map) return;
   }
@@ -31,7 +35,7 @@ Petition TurnKeeper::petition_for(node::Turns& turns, const std::optional<PoolMa
                                   const std::stop_token& stop) {
   const std::uint64_t asked = turns.asked();
   read(stop);
-  turns.set_stored(book_.turns, asked);
+  turns.set_stored(book_.turns, asked, book_.starts());
   const node::Turns::Wishes wishes = turns.wishes();
   Petition petition;
   TurnBook book = book_;
@@ -76,13 +80,37 @@ void TurnKeeper::grant(const std::map<int, Petition>& petitions,
   }
 }
 
-bool TurnKeeper::enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop) {
+bool TurnKeeper::enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop,
+                       const node::OwnStart& own) {
+  own_ = own;
+  if (own.began) own_.began = known_.began(folders.begin()->second).value_or(*own.began);
   read(stop);
   TurnBook book = book_;
   const std::optional<PoolMap> after = replace_folders(folders, map, book, stop);
+  for (const auto& [server, folder] : folders) {
+    if (!after || !own_.began || !book.folders.contains(server) || book.folders[server] != folder) continue;
+    TurnBook::Server& its = book.servers[server.index()];
+    if (std::exchange(its.folder, folder) != folder) its.folder_began = *own_.began;
+  }
   if (!after || !write(std::move(book), stop)) return false;
   note_entered(folders, *after);
   return true;
+}
+
+void TurnKeeper::enter_start(NodeId server, const node::OwnStart& own, const std::stop_token& stop) {
+  const Life life = own.start.life;
+  for (int tries = 0; tries < kTries; ++tries) {
+    read(stop);
+    TurnBook book = book_;
+    TurnBook::Server& its = book.servers[server.index()];
+    if (its.start.outranks(own.start)) return;
+    if (its.start == own.start ||
+        (!own.is_awaited && its.repaid_in > life + kBurstOfEntries * kLivesPerEntry))
+      return;
+    its.start = own.start;
+    its.repaid_in = std::clamp(its.repaid_in, life, life + kBurstOfEntries * kLivesPerEntry) + kLivesPerEntry;
+    if (write(std::move(book), stop)) return;
+  }
 }
 
 bool TurnKeeper::has_forgotten(const PoolMap& map) const {
@@ -115,6 +143,14 @@ bool TurnKeeper::write(TurnBook book, const std::stop_token& stop) {
   return true;
 }
 
+// If the other seems to begin in the future, the two times are not of one clock.
+bool TurnKeeper::was_replaced_unentered(NodeId node, const TurnBook& book) const {
+  const auto its = book.servers.find(node.index());
+  return node.kind() == NodeKind::kServer && own_.began && its != book.servers.end() &&
+         its->second.folder == book.folders.at(node) && *own_.began < its->second.folder_began &&
+         its->second.folder_began <= own_.said_at + kSaidEvery;
+}
+
 bool TurnKeeper::is_long_retired(NodeId node, node::FolderId folder, const PoolMap& map,
                                  const std::stop_token& stop) const {
   const auto listed = map.retired().find(node);
@@ -144,7 +180,8 @@ void TurnKeeper::place(const Folders& folders, PoolMap& map, TurnBook& book,
     node::FolderId& entered = book.folders.try_emplace(node, folder).first->second;
     if (entered == folder) continue;
     // One that was retired long ago is listed again, so that it learns of it.
-    map.retire(node, is_long_retired(node, folder, map, stop) ? folder : std::exchange(entered, folder));
+    const bool is_older = was_replaced_unentered(node, book) || is_long_retired(node, folder, map, stop);
+    map.retire(node, is_older ? folder : std::exchange(entered, folder));
   }
 }
 

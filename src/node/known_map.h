@@ -65,6 +65,16 @@ struct Members {
   std::map<int, int> homes = {};  ///< by site, the upper node of each that has been moved
 };
 
+/// What a server tells its follower of itself.
+struct OwnStart {
+  Start start;
+  bool is_awaited = false;  ///< some site cannot be served until the store has it
+  /// Two air times, once it knows the pool's: when this boot began, and when it said so.
+  std::optional<Nanos> began = {};
+  Nanos said_at = 0;
+  bool has_served = false;  ///< for long enough that `began` is final
+};
+
 /// The newest pool map that one process has read. Its follower writes, and its nodes read, on any threads.
 class KnownMap {
  public:
@@ -120,8 +130,11 @@ class KnownMap {
     return all;
   }
 
-  /// By site, as protocol::Warrant.
-  using Warrants = std::map<int, std::uint32_t>;
+  struct Warrants {
+    std::map<int, std::uint32_t> by_site;  ///< as protocol::Warrant
+    std::optional<Starts> starts;          ///< none in a pool with no store
+    bool operator==(const Warrants&) const = default;
+  };
   /// Those of the store. A server's follower gives nothing until it has read them.
   void learn_warrants(std::optional<Warrants> warrants) {
     const std::scoped_lock lock(lock_);
@@ -132,6 +145,21 @@ class KnownMap {
   std::optional<Warrants> warrants() const {
     const std::scoped_lock lock(lock_);
     return warrants_;
+  }
+
+  /// Each shard's word adds to the others'.
+  void note_own_start(const OwnStart& said) {
+    const std::scoped_lock lock(lock_);
+    if (said.start.life < own_.start.life) return;
+    own_.is_awaited = said.is_awaited || (own_.is_awaited && own_.start == said.start);
+    own_.start = said.start;
+    own_.said_at = said.said_at;
+    if (!own_.has_served) own_.began = said.began;
+    own_.has_served |= said.has_served;
+  }
+  OwnStart own_start() const {
+    const std::scoped_lock lock(lock_);
+    return own_;
   }
 
   /// A server has the follower read them again. Times are on the server's steady clock.
@@ -170,6 +198,7 @@ class KnownMap {
   std::map<int, Drained> drained_;
   std::map<NodeId, std::vector<FolderId>> retired_;
   std::optional<Warrants> warrants_ = Warrants{};
+  OwnStart own_;
   std::function<void()> wake_ = [] {};
   std::atomic<Nanos> warrants_asked_ = kLongAgo;
   std::atomic<Nanos> warrants_date_ = kNever;  ///< a pool with no store can give nothing up

@@ -17,6 +17,18 @@ namespace ranpool::node {
 /// Tells one folder of a server or a site from that of its replacement. 0 is none.
 using FolderId = std::uint64_t;
 
+/// One life of one boot of a server. It holds no block for an ACK until a ledger or the store has recorded
+/// it.
+struct Start {
+  Boot boot = 0;
+  Life life = 0;
+  /// The other must then take a higher life, so that it no longer passes for a witness.
+  bool outranks(const Start& other) const { return life >= other.life && *this != other; }
+  bool operator==(const Start&) const = default;
+};
+/// By server, the last that has entered the store.
+using Starts = std::map<int, Start>;
+
 /// Rises each time that an upper node takes a site. It stays 0 where the application shares no storage.
 using Term = std::uint32_t;
 
@@ -108,7 +120,12 @@ class Turns {
     const auto found = stored_->find(site);
     return found == stored_->end() ? Turn{} : found->second;
   }
-  /// Moves with `stored`, and takes no lock.
+  /// They are as new as `stored`.
+  Starts starts() const {
+    const std::scoped_lock lock(lock_);
+    return starts_;
+  }
+  /// Moves with those two, and takes no lock.
   std::uint64_t changes() const { return changes_; }
   /// The follower writes `to` if the store still has `from`. Either way `stored` shows the outcome.
   void swap(int site, const Swap& swap) {
@@ -157,14 +174,15 @@ class Turns {
   }
   /// After each read and each write, with what `asked` was before the read. A swap is forgotten once the
   /// store no longer has its `from`.
-  void set_stored(const BySite& stored, std::uint64_t asked = 0) {
+  void set_stored(const BySite& stored, std::uint64_t asked = 0, const Starts& starts = {}) {
     const std::scoped_lock lock(lock_);
     std::erase_if(wishes_.swaps, [&](const auto& wish) {
       const auto found = stored.find(wish.first);
       return (found == stored.end() ? Turn{} : found->second) != wish.second.from;
     });
-    if (stored_ != stored) {
+    if (stored_ != stored || starts_ != starts) {
       stored_ = stored;
+      starts_ = starts;
       ++changes_;
     }
     answered_ = asked;
@@ -174,6 +192,7 @@ class Turns {
   const Nanos new_until_;
   mutable std::mutex lock_;
   std::optional<BySite> stored_;
+  Starts starts_;
   Wishes wishes_;
   std::function<void()> wake_ = [] {};
   std::atomic<std::uint64_t> changes_ = 0;

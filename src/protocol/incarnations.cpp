@@ -97,6 +97,17 @@ void Incarnations::adopt(const node::Envelope& from) {
   known.highest = std::max(known.highest, from.life);
 }
 
+void Incarnations::learn(const node::Starts& servers) {
+  for (const auto& [index, start] : servers) {
+    if (!knows(NodeId::server(index))) continue;
+    Known& known = of(NodeId::server(index));
+    if (!start.outranks({known.boot, known.life})) continue;
+    known.boot = start.boot;
+    known.life = known.highest = start.life;
+    known.last_sent = kLongAgo;
+  }
+}
+
 void Incarnations::on_superseded(Context& context, const node::Envelope& from, const Superseded& said) {
   if (said.boot != context.boot || said.latest_boot == context.boot) return;
   const bool is_from_site = !context.settings.has_master(from.from) && context.self.kind() != NodeKind::kSite;

@@ -37,6 +37,8 @@ class Incarnations {
   }
   /// Takes the sender for its node's present start.
   void adopt(const node::Envelope& from);
+  /// Takes those that the store has as if it had heard them.
+  void learn(const node::Starts& servers);
 
   /// Another start of this upper node that some peer follows, or 0.
   Boot rival() const { return rival_; }

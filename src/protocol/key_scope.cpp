@@ -42,8 +42,8 @@ bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper, 
         return are_all_of<Receipt>(site, settings, payload);
       case Lacking::kType:
         return are_all_of<Lacking>(site, settings, payload);
-      case Warrant::kType:
-        return are_all_of<Warrant>(site, settings, payload) && are_released(&Warrant::number, payload, now);
+      case Permit::kType:
+        return are_all_of<Permit>(site, settings, payload) && are_released(&Permit::number, payload, now);
       case Census::kType:
         return are_all_of<Census>(site, settings, payload) && are_released(&Census::warrant, payload, now);
       // Their readers know who has the master.

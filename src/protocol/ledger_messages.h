@@ -55,7 +55,10 @@ struct RunStart {
   bool is_leaving = false;
   bool has_age = false;     ///< as node::Host::memory_age, so it would not serve from older memory
   bool has_strays = false;  ///< or it is fresh, and keeps blocks that may become strays
-  constexpr auto fields() { return std::tie(upper, folder, least, is_leaving, has_age, has_strays); }
+  bool is_retired = false;  ///< on a shared folder, only the site can know that
+  constexpr auto fields() {
+    return std::tie(upper, folder, least, is_leaving, has_age, has_strays, is_retired);
+  }
 };
 
 /// Upper node, to a run that is fresh, waiting or sealed: the application has synced that.
@@ -76,8 +79,8 @@ struct Roll {
   constexpr auto fields() { return std::tie(number, length); }
 };
 
-/// Upper node, just before that Roll: each server's `boot_tag` in it, or 0.
-struct RolledBoots {
+/// Upper node, just before that Roll: the latest life that it knows of each server, or 0.
+struct RolledLives {
   static constexpr std::uint8_t kType = 160;
   std::uint32_t number = 0;
   std::uint16_t length = 0;

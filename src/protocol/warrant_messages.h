@@ -11,8 +11,8 @@ namespace ranpool::protocol {
 /// withdraws that number by going on to the next, an odd one. A server lets no ACK rest on it for a site
 /// whose number is below the highest that it knows.
 ///
-/// Site, after a PlanHeader: its own, if that is not 0 or it is leaving. Upper node: the ledger's. Server, in
-/// answer to that: the highest that it knows.
+/// Site, after a PlanHeader: its own, if that is not 0 or it is leaving. Server, in answer to a Permit: the
+/// highest that it knows.
 struct Warrant {
   static constexpr std::uint8_t kType = 145;
   using Number = std::uint32_t;
@@ -27,6 +27,27 @@ struct Warrant {
   constexpr auto fields() { return std::tie(site, number, map); }
 };
 
+/// Upper node: the ledger's warrant. The ledger no longer takes any other start of the server for a witness,
+/// so this one may serve the site.
+struct Permit {
+  static constexpr std::uint8_t kType = 161;
+  std::uint16_t site = 0;
+  Warrant::Number number = 0;
+  node::MapVersion map = 0;
+  std::uint32_t boot = 0;  ///< as `boot_tag`
+  constexpr auto fields() { return std::tie(site, number, map, boot); }
+};
+
+/// Upper node that shares its storage: no other has taken the site unknown to this server. Nothing else that
+/// such a node says renews a lease.
+struct Renewal {
+  static constexpr std::uint8_t kType = 162;
+  /// How old that knowledge may be.
+  static constexpr Nanos kOldest = millis(400);
+  std::uint16_t site = 0;
+  constexpr auto fields() { return std::tie(site); }
+};
+
 /// Server, in place of a Receipt: it holds the block, but an ACK needs at least this warrant.
 struct GuardedReceipt {
   static constexpr std::uint8_t kType = 146;
@@ -39,10 +60,11 @@ struct GuardedReceipt {
 struct Withdrawn {
   static constexpr std::uint8_t kType = 147;
   enum class Cause : std::uint8_t {
-    kStale,    ///< its next run will get a new one
-    kRemoved,  ///< not before it is added again, so it is to hand over first
-    kRetired,  ///< another folder has its place
-    kAdopted,  ///< its users are from before an `adopt`, so it is to hand over and ask for new ones
+    kStale,     ///< its next run will get a new one
+    kRemoved,   ///< not before it is added again, so it is to hand over first
+    kRetired,   ///< another folder has its place
+    kAdopted,   ///< its users are from before an `adopt`, so it is to hand over and ask for new ones
+    kReplaced,  ///< it is retired, and the ledger takes only its strays
   };
   Cause cause = Cause::kStale;
   constexpr auto fields() { return std::tie(cause); }

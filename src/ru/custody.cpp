@@ -229,8 +229,18 @@ bool Custody::on_recorded(const Recorded& recorded) {
   return true;
 }
 
+// Their acknowledged blocks become strays.
+void Custody::end_all_users() {
+  run_.yield_place();
+  for (const UserId user : users()) {
+    const Generation last = generation_of(std::max(mac_.mark(user), kept_.after_last(user)));
+    marks_.on_vacancy({{user, first_seq(last + 1)}});
+  }
+}
+
 void Custody::on_withdrawn(Withdrawn::Cause cause) {
-  if (cause == Withdrawn::Cause::kRetired)
+  if (cause == Withdrawn::Cause::kReplaced && !run_.is_replaced()) end_all_users();
+  if (cause == Withdrawn::Cause::kRetired || run_.is_replaced())
     return context_.host.known_map().retire(context_.self, context_.host.folder_id());
   if (run_.is_sealed()) return;
   // No ledger takes a new run of a removed site.
@@ -294,13 +304,13 @@ bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
     return for_each_entry<Roll>(
         payload, [&](const Roll& roll, Bytes members) { return roll_.on_roll(upper, roll, members); });
   }
-  if (type == RolledBoots::kType) {
-    return for_each_entry<RolledBoots>(payload, [&](const RolledBoots& rolled, Bytes tags) {
-      return roll_.former_boots().on_rolled(upper, rolled, tags);
+  if (type == RolledLives::kType) {
+    return for_each_entry<RolledLives>(payload, [&](const RolledLives& rolled, Bytes lives) {
+      return roll_.former_lives().on_rolled(upper, rolled, lives);
     });
   }
   // The rest is about users.
-  if (!memory_.has_users()) return true;
+  if (!memory_.has_users() && !run_.is_replaced()) return true;
   switch (type) {
     case Mark::kType:
       return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });

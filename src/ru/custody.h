@@ -44,7 +44,7 @@ class Custody {
   void hear_upper(const node::Datagram& datagram);
   void hear_server(const node::Envelope& envelope) {
     holders_.on_heard(envelope);
-    roll_.former_boots().on_heard(envelope);
+    roll_.former_lives().on_heard(envelope);
   }
   /// Whether the datagram was good.
   bool from_upper(const node::Datagram& datagram);
@@ -91,6 +91,7 @@ class Custody {
   bool follow(const node::Envelope& envelope, const protocol::Tenure& tenure);
   bool for_this_run(Boot upper, std::uint8_t type, Bytes payload);
   bool on_recorded(const protocol::Recorded& recorded);
+  void end_all_users();
   void on_withdrawn(protocol::Withdrawn::Cause cause);
 
   protocol::Context& context_;

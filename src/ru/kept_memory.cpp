@@ -112,6 +112,12 @@ Bytes KeptMemory::roll() const {
   return Bytes(saved.members).first(saved.length);
 }
 
+std::span<const Life> KeptMemory::rolled_lives() const {
+  if (header_.roll == 0) return {};
+  const SavedRoll& saved = rolls_[header_.roll - 1];
+  return std::span(saved.lives).first(saved.life_count);
+}
+
 void KeptMemory::settle_in(std::uint64_t home, std::atomic<std::uint64_t>* age) {
   age_ = age;
   // A crash may fall between the two stores.
@@ -129,10 +135,13 @@ void KeptMemory::settle_in(std::uint64_t home, std::atomic<std::uint64_t>* age) 
   if (age != nullptr && *age != 0) *age = kHasAge | header_.age;
 }
 
-void KeptMemory::save_roll(Bytes members) {
+void KeptMemory::save_roll(Bytes members, std::span<const Life> lives) {
   const std::uint32_t other = header_.roll == 1 ? 2 : 1;
-  rolls_[other - 1].length = members.size();
-  std::ranges::copy(members, rolls_[other - 1].members.begin());
+  SavedRoll& saved = rolls_[other - 1];
+  saved.length = static_cast<std::uint32_t>(members.size());
+  saved.life_count = static_cast<std::uint32_t>(std::min(lives.size(), saved.lives.size()));
+  std::ranges::copy(members, saved.members.begin());
+  std::ranges::copy(lives.first(saved.life_count), saved.lives.begin());
   header_.roll = other;
 }
 

@@ -48,7 +48,9 @@ class KeptMemory {
 
   /// Empty unless the last run served and was not sealed.
   Bytes roll() const;
-  void save_roll(Bytes members);
+  /// As FormerLives::rolled, of the first 400 servers.
+  std::span<const Life> rolled_lives() const;
+  void save_roll(Bytes members, std::span<const Life> lives = {});
   void forget_roll() { header_.roll = 0; }
   /// Takes Host::memory_id. A copy loses its roll: if it served before the ledger knew of it, the original
   /// could come back and vouch for a time in which it had not been the site.
@@ -93,9 +95,13 @@ class KeptMemory {
   };
   static_assert(sizeof(Header) == 64);
   struct SavedRoll {
-    std::uint64_t length;
-    std::array<std::uint8_t, NodeId::kMaxIndex / 8 + 1> members;
+    std::uint32_t length;
+    std::uint32_t life_count;  ///< 0.7.0 left it zero
+    std::array<std::uint8_t, 448> members;
+    std::array<Life, 400> lives;
   };
+  static_assert(sizeof(SavedRoll) == 2056 &&
+                sizeof(SavedRoll::members) * 8 >= protocol::Settings::kMaxServers);
   struct Origin {
     std::atomic<RunId> before;
     std::atomic<RunId> run;  ///< from this generation on

@@ -276,14 +276,16 @@ void MarkReporter::report(Slot slot, protocol::Pair pair) {
     outbox_.add(protocol::RunStart{
         upper_, context_.host.folder_id(), run_.least_generation(),
         context_.host.duty(context_.self).is_leaving(), context_.host.memory_age() != nullptr,
-        run_.phase() == Run::Phase::kFresh ? !kept_.is_empty() : kept_.has_strays()});
+        run_.phase() == Run::Phase::kFresh ? !kept_.is_empty() : kept_.has_strays(),
+        context_.host.known_map().is_retired(context_.self, context_.host.folder_id())});
   notice_ = {slot, pair, run_.phase(), roll_.echo(), 0, run_.warrant()};
   // The duty follows the map, so it is read second.
   const node::MapVersion version = context_.host.known_map().version();
   if (context_.host.duty(context_.self).has_left()) notice_.left = version;
   outbox_.add(notice_);
   context_.host.history().record(history::Report(context_.self, context_.boot, slot));
-  if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded()) return outbox_.flush();
+  if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded() && !run_.is_replaced())
+    return outbox_.flush();
   report_marks();
   take_turns<protocol::GivenUp>(mac_.giving_up(), next_given_up_, [&](UserId user) {
     if (const protocol::GivenUp said = given_up(user); said.until > said.mark.block.seq) outbox_.add(said);

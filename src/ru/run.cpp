@@ -76,6 +76,11 @@ void Run::on_recorded(const protocol::Recorded& recorded) {
 
 void Run::serve() { set_phase(Phase::kServing); }
 
+void Run::yield_place() {
+  memory_.forget_users();
+  is_replaced_ = true;
+}
+
 // Without a roll, the next run waits for the ledger.
 void Run::seal() {
   memory_.forget_roll();

@@ -22,7 +22,9 @@ class Run {
   /// It takes no ACK from here on.
   bool is_sealed() const { return is_sealed_; }
   bool is_seal_recorded() const { return is_seal_recorded_; }
-  bool is_serving() const { return phase_ == Phase::kServing && !is_sealed_; }
+  /// No ledger records it, so it only hands over its strays.
+  bool is_replaced() const { return is_replaced_; }
+  bool is_serving() const { return phase_ == Phase::kServing && !is_sealed_ && !is_replaced_; }
 
   protocol::Warrant::Number warrant() const { return memory_.warrant(); }
   std::optional<protocol::Warrant> warrant_to_show() const;
@@ -43,6 +45,7 @@ class Run {
   void on_recorded(const protocol::Recorded& recorded);
   void serve();
   void seal();
+  void yield_place();
   /// The ledger that had the seal may not be the present one, or may have opened the run again.
   void doubt_seal() { is_seal_recorded_ = false; }
   /// The next run, which waits for the ledger.
@@ -70,6 +73,7 @@ class Run {
   Phase phase_ = Phase::kFresh;
   bool is_recorded_ = false;
   bool is_sealed_ = false;
+  bool is_replaced_ = false;
   bool is_seal_recorded_ = false;
 };
 

@@ -17,7 +17,7 @@ void SiteDrain::tick() {
     custody_.try_to_seal();
   // No ledger takes a new run of a removed site, and one that has not served has nothing to seal.
   const bool is_over = run.phase() == Run::Phase::kServing ? run.is_seal_recorded() : is_removed();
-  if (leaving && is_over && custody_.has_handed_over()) duty_.report_left(order);
+  if (leaving && (is_over || run.is_replaced()) && custody_.has_handed_over()) duty_.report_left(order);
   const bool left = duty_.has_left();
   if (left && is_removed() && run.phase() != Run::Phase::kFresh) mac_.dismiss_users();
   custody_.set_silent(left && is_removed());

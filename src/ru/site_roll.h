@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ru/former_boots.h"
+#include "ru/former_lives.h"
 #include "ru/run.h"
 
 namespace ranpool::ru {
@@ -15,7 +15,7 @@ class SiteRoll {
   /// Whether the message was good.
   bool on_roll(Boot upper, const protocol::Roll& roll, Bytes members);
   /// For the next run, if this one crashes.
-  void save() { memory_.save_roll(members_); }
+  void save() { memory_.save_roll(members_, former_lives_.rolled()); }
   void on_new_run() { echo_ = {}; }
   void on_sent(Slot slot) { last_sent_ = slot; }
   /// Of an attempt in that slot.
@@ -32,8 +32,8 @@ class SiteRoll {
     return server.kind() == NodeKind::kServer && server.index() / 8U < members_.size() &&
            (members_[server.index() / 8] >> server.index() % 8 & 1) != 0;
   }
-  bool may_hold(NodeId server) const { return has(server) && !former_boots_.is_heard(server); }
-  FormerBoots& former_boots() { return former_boots_; }
+  bool may_hold(NodeId server) const { return has(server) && !former_lives_.is_heard(server); }
+  FormerLives& former_lives() { return former_lives_; }
 
  private:
   protocol::Context& context_;
@@ -42,7 +42,7 @@ class SiteRoll {
   const Run& run_;
   UserId first_user_;
   std::vector<std::uint8_t> members_;
-  FormerBoots former_boots_{context_};
+  FormerLives former_lives_{context_, memory_.rolled_lives()};
   protocol::RollEcho echo_;
   std::uint32_t closing_ = 0;
   Slot last_sent_ = slot_at(kLongAgo);

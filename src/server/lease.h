@@ -6,35 +6,58 @@
 
 namespace ranpool::server {
 
-/// Whether this shard would have learnt by now that a site's warrant is withdrawn. See
-/// protocol::Warrant::kLease. The store is read for it only while an upper node is silent.
+/// Whether an ACK of a site may rest on this shard now. The site's ledger or the store must have recorded
+/// this start, so that no other passes for the witness of its blocks. And it must be in touch with either, so
+/// that it would have learnt of a withdrawal: see protocol::Warrant::kLease.
 class Lease {
  public:
   /// The arguments outlive it.
   Lease(protocol::Context& context, Relayer& relayer) : context_(context), relayer_(relayer) {}
+  void grow();
 
   /// Once a slot.
   void tick();
-  bool covers(int site) const {
-    return covers_all_ || is_fresh(uppers_[relayer_.tenures().of(site).upper].renewed);
-  }
+  /// After that, for each new read of the store.
+  void on_stored(const std::optional<node::Starts>& starts);
+  /// Returns whether it is for this start.
+  bool on_permit(const protocol::Permit& permit);
+  void on_renewal(int site) { sites_[site].renewed = now_; }
+
+  bool covers(int site) const;
+  /// Whether this start is young, and does not cover all sites yet.
+  bool is_joining() const { return is_joining_ || own_.start.life != context_.host.life(); }
 
  private:
   struct Upper {
     Nanos heard = kLongAgo;  ///< as Relayer::heard
-    Nanos renewed = 0;
+    Nanos renewed = kLongAgo;
+  };
+  struct OfSite {
+    Life permitted = 0;
+    Nanos renewed = kLongAgo;
   };
 
-  bool is_fresh(Nanos renewed) const;
+  Nanos renewed(int site) const;
+  bool is_fresh(Nanos renewed) const { return now_ - protocol::Warrant::kLease < renewed; }
   void ask();
+  void tell_follower();
 
   protocol::Context& context_;
   Relayer& relayer_;
   std::vector<Upper> uppers_;
-  /// These and `renewed` are on the steady clock.
-  Nanos now_ = kNever;
+  std::vector<OfSite> sites_;
+  node::OwnStart own_;
+  Life entered_ = 0;
+  bool is_joining_ = true;
+  bool has_store_ = true;
+  /// These and `renewed` are on the steady clock. A datagram counts from the last tick, since it may have
+  /// waited through a pause.
+  Nanos now_ = kLongAgo;
+  Nanos booted_ = kNever;
+  Nanos first_permit_ = kNever;
+  Nanos began_ = 0;  ///< this life
+  Nanos store_read_ = kLongAgo;
   Nanos asks_at_ = kLongAgo;
-  bool covers_all_ = true;
 };
 
 }  // namespace ranpool::server

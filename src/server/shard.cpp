@@ -76,7 +76,8 @@ class Shard final : public node::Node {
 
   Nanos on_time(Nanos now) override {
     const Nanos wake = take_turn(now);
-    peers_.host().note_wake(context_.shard, std::max(wake, now));
+    // Until an ACK may rest on it, its partners cover for it as for a stall.
+    peers_.host().note_wake(context_.shard, sites_.warrants().is_joining() ? kLongAgo : std::max(wake, now));
     return wake;
   }
 
@@ -235,9 +236,13 @@ class Shard final : public node::Node {
           return for_each_entry<Lacking>(payload, [&](const Lacking& lacking) {
             if (HeldBlock* block = store_.find(lacking.block)) relayer_.on_lacking(*block);
           });
-        case Warrant::kType:
-          return for_each_entry<Warrant>(payload, [&](const Warrant& warrant) {
-            return census_.on_warrant(datagram.envelope.from, warrant);
+        case Permit::kType:
+          return for_each_entry<Permit>(payload, [&](const Permit& permit) {
+            return census_.on_permit(datagram.envelope.from, permit);
+          });
+        case Renewal::kType:
+          return for_each_entry<Renewal>(payload, [&](const Renewal& renewal) {
+            return census_.on_renewal(datagram.envelope.from, renewal);
           });
         case Census::kType:
           return for_each_entry<Census>(payload, [&](const Census& census) {

@@ -20,9 +20,10 @@ class Warrants {
   /// Once a slot.
   void follow_map();
 
-  /// The word of the site's upper node, which has that version of the map. Returns the highest that is known
-  /// now.
-  Number on_upper(int site, Number number, node::MapVersion map);
+  /// The word of the site's upper node. Returns the highest that is known now, unless it was for another
+  /// start.
+  std::optional<Number> on_permit(const protocol::Permit& permit);
+  void on_renewal(int site) { lease_.on_renewal(site); }
   void raise(int site, Number number) {
     OfSite& its = sites_[site];
     if (number <= its.least) return;
@@ -37,7 +38,8 @@ class Warrants {
 
   /// Whether the store or the upper node has told this life, and either is still in touch. An earlier one may
   /// have promised to refuse it.
-  bool knows(int site) const { return (has_read_store_ || sites_[site].is_told) && lease_.covers(site); }
+  bool knows(int site) const { return lease_.covers(site); }
+  bool is_joining() const { return lease_.is_joining(); }
   /// What the run needs. None has the highest number.
   Number least(int site, RunId run) const {
     const OfSite& its = sites_[site];
@@ -58,7 +60,6 @@ class Warrants {
     Number least = 0;
     node::MapVersion removed_in = 0;
     node::MapVersion held_in = 0;  ///< the latest under which its upper node let it serve
-    bool is_told = false;
   };
 
   void read_map();
@@ -70,7 +71,6 @@ class Warrants {
   Lease lease_;
   std::vector<OfSite> sites_;
   std::uint64_t map_changes_ = 0;
-  bool has_read_store_ = false;
 };
 
 }  // namespace ranpool::server

@@ -240,6 +240,10 @@ class Endpoint final : public node::Node {
 
   void tick() {
     questions_ = std::min(questions_ + kQuestionsPerSlot, kQuestionsPerSlot);
+    // Before any census that rests on this read. A start that has entered since knows what it withdrew.
+    if (const std::uint64_t changes = context_.host.turns().changes();
+        std::exchange(store_changes_, changes) != changes)
+      context_.incarnations.learn(context_.host.turns().starts());
     boots_.tick();
     links_.clear();
     for (auto& [site, seat] : seats_) {
@@ -442,6 +446,7 @@ class Endpoint final : public node::Node {
   bool is_serving_ = false;
   bool is_stale_ = false;
   Boot rival_ = 0;  ///< that the turns which are being taken are to outrank
+  std::uint64_t store_changes_ = 0;
   std::int64_t questions_ = 0;
   std::size_t first_site_ = 0;
   std::array<SubmissionWriter, Settings::kMaxCarriersPerSite> packed_;

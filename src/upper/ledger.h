@@ -38,6 +38,10 @@ class Ledger {
 
   const Head& head() const { return head_; }
   void set_head(const Head& head);
+  /// Writes the head again.
+  void touch() {
+    if (head_key_) write(*head_key_, head_);
+  }
   void note_behind(Head::Behind how);
   /// Since it was read.
   bool has_noted_behind() const { return has_noted_behind_; }

@@ -18,11 +18,32 @@ void RollCall::draw() {
   if (!std::ranges::equal(members_, before, [](auto now, auto then) { return (now & ~then) == 0; }))
     saved_by_ = calls_.last();
   changes_ = boots_.changes();
-  tags_.resize(drawn.size() * sizeof(BootTag));
-  WireWriter writer(tags_.data());
-  for (const BootTag tag : drawn) writer.put(tag);
+  lives_.resize(drawn.size() * sizeof(Life));
+  WireWriter writer(lives_.data());
+  for (int server = 0; server < std::ssize(drawn); ++server)
+    writer.put(drawn[server] != 0 ? context_.incarnations.life_of(NodeId::server(server)) : Life{0});
   if (unsaved_.size() == kMostUnsaved) unsaved_.erase(unsaved_.begin());
   unsaved_[++number_] = std::move(drawn);
+}
+
+void RollCall::save_without_former_boots(std::vector<BootTag> roll) {
+  std::vector<int> struck;
+  for (int server = 0; server < boots_.servers(); ++server) {
+    BootTag& rolled = roll[server];
+    // One that has drained holds nothing more, and `follow_drains` has yet to find it here.
+    if (rolled <= kUnknownBoot || rolled >= kDrained || rolled == boots_.drain_of(server).boot ||
+        boots_.of(server) == 0 || boots_.of(server) == rolled || boots_.is_idle(server))
+      continue;
+    rolled = kUnknownBoot;
+    struck.push_back(server);
+  }
+  ledger_.set_roll(roll);
+  struck_by_.resize(boots_.servers());
+  for (const int server : struck) struck_by_[server] = calls_.last();
+}
+
+void RollCall::strike_former_boots() {
+  if (std::exchange(struck_, boots_.changes()) != boots_.changes()) save_without_former_boots(ledger_.roll());
 }
 
 // A drain hands blocks to any server in service, which the roll may lack, or have in a later boot.
@@ -89,12 +110,12 @@ bool RollCall::on_echo(const protocol::RollEcho& echo, bool speaks_for_all, prot
     for (std::size_t server = 0; server < roll.size() && echo.closed != number_; ++server) {
       if (roll[server] == 0) roll[server] = ledger_.roll()[server];
     }
-    ledger_.set_roll(roll);
+    save_without_former_boots(std::move(roll));
     unsaved_.erase(unsaved_.begin(), std::next(closed));
   }
   if (!calls_.is_synced(saved_by_)) return has_closed;
   if (!is_ours || echo.held != number_) {
-    outbox.add_with(protocol::RolledBoots{number_}, tags_);
+    outbox.add_with(protocol::RolledLives{number_}, lives_);
     outbox.add_with(protocol::Roll{number_}, members_);
     outbox.flush();
   }

@@ -26,11 +26,16 @@ class RollCall {
   /// Once a slot while a run is unsettled. A drain harms no block, so it needs no echo, and a rolling restart
   /// pages for no site that is off. While the site `is_fenced`, no server that is called back would serve it.
   void follow_drains(bool is_fenced);
+  /// Once a slot. A boot that has been followed by another is no witness, even if it is heard again.
+  void strike_former_boots();
+  /// Whether the application has synced that of the server, which may then serve in its present boot.
+  bool admits(int server) const { return calls_.is_synced(struck_by_[server]); }
   /// Whether the roll has a server as drained.
   bool has_drained() const;
 
  private:
   void draw();
+  void save_without_former_boots(std::vector<BootTag> roll);
   void enter_heirs(std::vector<BootTag>& roll, const Boots::Drain& drain);
 
   protocol::Context& context_;
@@ -39,12 +44,14 @@ class RollCall {
   const Boots& boots_;
   std::uint64_t changes_ = 0;
   std::uint64_t followed_ = UINT64_MAX;
+  std::uint64_t struck_ = UINT64_MAX;
+  std::vector<Calls::Number> struck_by_;  ///< by server
   bool was_fenced_ = false;
   std::set<int> fenced_;  ///< drained servers that were still idle when the site was
   std::uint32_t number_ = 0;
   std::map<std::uint32_t, std::vector<BootTag>> unsaved_;  ///< by number
   std::vector<std::uint8_t> members_;                      ///< of the last, as in protocol::Roll
-  std::vector<std::uint8_t> tags_;                         ///< the same, as in protocol::RolledBoots
+  std::vector<std::uint8_t> lives_;                        ///< the same, as in protocol::RolledLives
   Calls::Number saved_by_ = 0;
 };
 

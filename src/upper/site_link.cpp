@@ -34,9 +34,11 @@ SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, s
 
 void SiteLink::begin(const Tenure& tenure) {
   outbox_.set_tenure(tenure);
+  guest_.set_tenure(tenure);
   // Boots has no map before its first tick.
   if (context_.host.known_map().members().of(outbox_.to()).is_drained) ledger_.trust_imported();
   heard_ = began_ = boots_.now();
+  warrantor_.begin(tenure.term);
   places_.record_orphans();
   if (tenure.term != 0 && !is_out()) greet(false);
 }
@@ -97,14 +99,21 @@ bool SiteLink::on_message(Reading& reading, std::uint8_t type, Bytes payload) {
       return can_end(first_seq(start.least)) && generation_of(first_seq(start.least)) == start.least;
     });
   }
-  if (reading.run != run()) return true;
+  const bool is_guest = reading.run != run();
+  if (is_guest && reading.run != guest_.run()) return true;
   if (type == Stray::kType) {
     return for_each_entry<Stray>(payload, [&](const Stray& stray) {
-      if (is_own(stray.block.block())) on_stray(stray.block);
-      return is_own(stray.block.block());
+      if (!is_own(stray.block.block())) return false;
+      // Both hosts have had that user, or the ledger has gone back.
+      if (const Generation its = generation_of(stray.block.seq);
+          is_guest && its >= ledger_.head().base &&
+          starts_.take(context_.settings, context_.steady(context_.now)))
+        give_up_present(its + 1);
+      on_stray(stray.block, is_guest ? guest_ : outbox_);
+      return true;
     });
   }
-  return !is_present() || on_report(type, payload);
+  return is_guest || !is_present() || on_report(type, payload);
 }
 
 bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
@@ -167,6 +176,11 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   if (reading.run == run() && !is_present() && notice.phase != Phase::kServing) outbox_.set_run(0);
   if (reading.run != run() && reading.start && reading.start->upper == ledger_.reader())
     on_start(reading.run, *reading.start, notice);
+  if (reading.run != run() && reading.run == guest_.run()) {
+    guest_.add(Withdrawn{Withdrawn::Cause::kReplaced});
+    guest_.flush();
+    return true;
+  }
   if (reading.run != run()) {
     // It must learn this life's boot.
     if (std::exchange(greeted_, boots_.now()) != boots_.now()) greet(true);
@@ -184,9 +198,10 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
       (!is_present() || ledger_.run(run())->is_settled || ledger_.run(run())->is_accepted))
     record(run(), 0, notice);
   // Whoever has the warrant, it is not this one, and only the present run may be served.
-  if (is_retired_ || (notice.phase == Phase::kServing && notice.warrant != warrantor_.number()))
-    warrantor_.withdraw();
-  if (!is_sealed(run()) && is_present()) on_echo(notice.roll);
+  const bool lacks_warrant = notice.phase == Phase::kServing && notice.warrant != warrantor_.number();
+  if (is_retired_ || lacks_warrant) warrantor_.withdraw();
+  // A later roll may have servers that never learnt of the withdrawal.
+  if (!is_sealed(run()) && is_present() && !lacks_warrant) on_echo(notice.roll);
 
   if (!calls_.is_synced(recorded_by_)) return true;
   answer(notice.phase);
@@ -248,6 +263,8 @@ void SiteLink::answer(Phase phase) {
 void SiteLink::on_start(RunId run, const RunStart& start, const PairNotice& notice) {
   const Phase phase = notice.phase;
   const bool is_known = run == ledger_.head().present;
+  const bool is_retired = context_.host.known_map().is_retired(outbox_.to(), start.folder);
+  if (!is_known && (is_retired || start.is_retired)) return guest_.set_run(run);
   // A new user that took a lost one's generation would hide its gap.
   if (alarm_.awaits_lost_users() && boots_.now() < began_ + kToLearnLostUsers) return;
   // Each fresh run takes a generation.
@@ -272,7 +289,7 @@ void SiteLink::on_start(RunId run, const RunStart& start, const PairNotice& noti
   notice_.slot = slot_at(kLongAgo);
   if (has_moved) context_.host.turns().note_folder(index(), folder_ = start.folder);
   has_age_ = start.has_age;
-  is_retired_ = context_.host.known_map().is_retired(outbox_.to(), start.folder);
+  is_retired_ = is_retired;
   if (is_known) {
     // It takes Recorded as the word that the application knows its users.
     if (phase == Phase::kFresh) places_.announce_all(ledger_.head().base);
@@ -328,10 +345,23 @@ void SiteLink::on_seal() {
   recorded_by_ = calls_.last();
 }
 
-void SiteLink::on_stray(const CopyId& block) {
+void SiteLink::on_stray(const CopyId& block, RunOutbox& outbox) {
   const Places::Reply reply = places_.on_stray(block);
-  if (reply == Places::Reply::kConfirm) outbox_.add(Confirm{block});
-  if (reply == Places::Reply::kLacking) outbox_.add(Lacking{block});
+  if (reply == Places::Reply::kConfirm) outbox.add(Confirm{block});
+  if (reply == Places::Reply::kLacking) outbox.add(Lacking{block});
+}
+
+void SiteLink::give_up_present(Generation least) {
+  // No run of this ledger has these users, so another ledger may be serving them.
+  if (ledger_.head().present == 0) ledger_.set_run({});
+  warrantor_.withdraw();
+  warrantor_.store_again();
+  const Generation base = places_.orphan_all(least);
+  Head head = ledger_.head();
+  head.present = 0;
+  head.base = base;
+  ledger_.set_head(head);
+  alarm_.on_runs();
 }
 
 void SiteLink::watch_removal() {
@@ -346,13 +376,7 @@ void SiteLink::watch_removal() {
                         (present != 0 && is_sealed(present));
   if (removed_slots_ == 0 || !has_gone) return;
   if (present == 0 && (removed_slots_ % kSilentSlots != 0 || !places_.has_users())) return;
-  warrantor_.withdraw();
-  const Generation base = places_.orphan_all(0);
-  Head head = ledger_.head();
-  head.present = 0;
-  head.base = base;
-  ledger_.set_head(head);
-  alarm_.on_runs();
+  give_up_present(0);
   // If it is heard again it starts over, and so learns of its users' ends.
   if (is_overdue) outbox_.set_run(0);
 }
@@ -390,7 +414,8 @@ void SiteLink::tick(std::int64_t& questions, std::optional<Intake> intake) {
   places_.disown_rivalled(heard_);
   if (places_.take_news_of_disowning()) warrantor_.withdraw_from_rivals();
   if (present != nullptr && present->is_settled) warrantor_.withdraw();
-  warrantor_.tick();
+  roll_.strike_former_boots();
+  warrantor_.tick(roll_);
   alarm_.tick(silence(), questions);
   // Sites take turns.
   const Slot turn = boots_.now() + index() / context_.settings.uppers;

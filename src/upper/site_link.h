@@ -55,6 +55,8 @@ class SiteLink {
   void follow_store();
   void tick(std::int64_t& questions, std::optional<protocol::Intake> intake);
   std::int64_t take_delivered() { return handing_.take_delivered(); }
+  /// The application syncs this only while the node has the claim.
+  void touch_ledger() { ledger_.touch(); }
   void on_stop();
   /// As Places::prefetch.
   void prefetch(UserId user) const { places_.prefetch(user); }
@@ -78,7 +80,7 @@ class SiteLink {
   bool speaks_for_all() const;
   void on_echo(const protocol::RollEcho& echo);
   void on_seal();
-  void on_stray(const protocol::CopyId& block);
+  void on_stray(const protocol::CopyId& block, protocol::RunOutbox& outbox);
   bool can_list(const protocol::BlockId& block) const {
     return ledger_.has_place(block.user) && can_end(block.seq);
   }
@@ -93,6 +95,8 @@ class SiteLink {
   /// In a datagram that names no run.
   void greet(bool asks_for_run);
   void watch_removal();
+  /// All users become orphans, and so do any below that generation.
+  void give_up_present(Generation least);
   /// Whether the present run knows of every ACK that a user from that run may have had.
   bool has_last_word(RunId origin) const;
   /// Tells the present run what it may do.
@@ -104,6 +108,8 @@ class SiteLink {
   const Boots& boots_;
   node::Duty& duty_;
   protocol::RunOutbox outbox_;
+  /// To a replaced host's run. To record that would end the users of its replacement.
+  protocol::RunOutbox guest_{context_, outbox_.to()};
   Ledger ledger_;
   TurnTaker turn_;
   Warrantor warrantor_{ledger_, turn_, boots_, servers_};

@@ -85,6 +85,7 @@ class Succession {
   bool attempt(Seat& seat, bool (Seat::*step)());
   void give_back(Seat& seat, std::string_view cause);
   void give_back_if_stalled(Seat& seat);
+  void confirm_seats();
   void announce();
   void report();
 
@@ -101,7 +102,9 @@ class Succession {
   std::optional<node::MapVersion> map_version_;
   bool has_read_store_ = false;
   std::int64_t stale_ = 0;
-  Slot announce_at_ = 0;  ///< as Boots::now
+  std::uint64_t confirming_read_ = 0;
+  Nanos confirming_since_ = kLongAgo;  ///< on the steady clock
+  Slot announce_at_ = 0;               ///< as Boots::now
   Slot announce_gap_ = 0;
 };
 

@@ -14,6 +14,10 @@ void Warrantor::set(Number next) {
   Head head = ledger_.head();
   if (std::exchange(head.warrant, next) == next) return;
   ledger_.set_head(head);
+  store_again();
+}
+
+void Warrantor::store_again() {
   turn_.renew();
   is_stored_ = false;
 }
@@ -45,8 +49,13 @@ void Warrantor::on_answer(const node::Envelope& server, Number known) {
     told_[server.from.index()] = Boots::tag_of(server);
 }
 
-void Warrantor::tick() {
-  if (!is_stored_) leases_end_ = boots_.now() + kLeaseSlots;
+// The site's last node may renew leases until it has missed its claim.
+void Warrantor::begin(node::Term term) {
+  leases_end_ = boots_.now() + kLeaseSlots + (term != 0 ? slot_at(protocol::Renewal::kOldest) : 0);
+}
+
+void Warrantor::tick(const RollCall& roll) {
+  if (!is_stored_) leases_end_ = std::max(leases_end_, boots_.now() + kLeaseSlots);
   is_stored_ |= !turn_.is_taking();
   if (std::exchange(changes_, boots_.changes()) == boots_.changes() && news_.first == number() &&
       boots_.now() < due_)
@@ -62,8 +71,13 @@ void Warrantor::tick() {
     if (boots_.is_idle(server) || told_[server] == boots_.of(server) ||
         boots_.silence_of(server) > kSilentServer)
       continue;
+    if (!roll.admits(server)) {
+      due_ = boots_.now() + 1;
+      continue;
+    }
     servers_.to(NodeId::server(server), site)
-        .add(protocol::Warrant{static_cast<std::uint16_t>(site), number(), boots_.members().version});
+        .add(protocol::Permit{static_cast<std::uint16_t>(site), number(), boots_.members().version,
+                              boots_.of(server)});
   }
 }
 

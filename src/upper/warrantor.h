@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/warrant_messages.h"
-#include "upper/boots.h"
+#include "upper/roll_call.h"
 #include "upper/server_links.h"
 #include "upper/turn_taker.h"
 
@@ -17,13 +17,18 @@ class Warrantor {
   Warrantor(Ledger& ledger, TurnTaker& turn, const Boots& boots, ServerLinks& servers)
       : ledger_(ledger), turn_(turn), boots_(boots), servers_(servers) {}
 
+  /// When the node begins to serve the site.
+  void begin(node::Term term);
+
   Number number() const { return ledger_.head().warrant; }
   /// By the present run.
   bool is_held() const { return protocol::Warrant::is_held(number()); }
   bool is_stored() const { return is_stored_; }
-  /// Whether no server, even beyond a cut, still serves one that this life has withdrawn.
+  /// Whether no server, even beyond a cut, still serves one that has been withdrawn.
   bool have_leases_ended() const { return is_stored_ && boots_.now() >= leases_end_; }
   void withdraw() { set(number() | 1); }
+  /// Only a turn shows that no other ledger has given a later one.
+  void store_again();
   /// Whether no host has been given a later one, though this one may have been withdrawn.
   bool was_issued_last(Number shown) const { return shown == last_issued(); }
   /// An heir has the very memory that had the last one, whose runs thus become its forebears.
@@ -33,7 +38,7 @@ class Warrantor {
 
   void on_answer(const node::Envelope& server, Number known);
   /// Once a slot.
-  void tick();
+  void tick(const RollCall& roll);
 
  private:
   void set(Number next);

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
 from harness.pool import REPLACED
 
 
@@ -132,7 +132,6 @@ class ReplacedByName(FaultTest):
         self.expect_retired(pool, old)
         pool.judge(may_alarm=True, may_be_late=True)
 
-    @open_bug("H1059")
     def test_site_that_hands_over_ends_no_user_of_its_replacement(self) -> None:
         pool = self.named_pool()
         old = pool.site

@@ -1,12 +1,11 @@
 """A host that the store has never heard of does not outrank the one that has replaced it."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 from test_replaced_nodes import bring_back, replace
 from test_retired_folders import is_retired, until_entered
 
 
 class UnenteredFolder(FaultTest):
-    @open_bug("H1420")
     def test_host_that_never_reached_the_store_returns_beside_its_replacement(self) -> None:
         pool = Pool(etcd=True)
         old = pool.servers[2]

@@ -25,7 +25,6 @@ class UnprovenExceptions(FaultTest):
         pool.until("its users end", lambda: pool.upper.count("end"))
         self.assertFalse(pool.allow_service(0.4, 1, pool.site), "an ended user got an ACK")
 
-    @open_bug("L1004")
     def test_page_is_accepted_for_a_site_that_is_cut_off_with_its_upper_node(self) -> None:
         pool = Pool(servers=5, sites=2, uppers=2, etcd=True)
         for upper in pool.uppers:

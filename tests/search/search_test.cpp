@@ -312,7 +312,7 @@ std::vector<Planted> planted_bugs() {
       {"trust_dead_life", kSilentLoss, kFaults, 624},
       {"no_repair", kSilentLoss, kFaults, 4},
       {"deliver_past_mark", "broke one_outcome (delivered before it was acknowledged)", kFaults, 2},
-      {"skip_gaps", "broke in_order (came out of order, though its site had it)", kFaults, 112},
+      {"skip_gaps", "broke in_order (delivered while an earlier block was missing)", kFaults, 112},
       {"marks_once", kSilentLoss, kFaults, 56},
       {"wrapped_slot", "broke downlink (aired, but nothing was submitted for it)", kFaults, 160},
       {"admit_everything", "broke on_time", kFaults, 97},
@@ -379,13 +379,8 @@ std::optional<Failure> first_failure(const std::string& file, int first, int see
   return failure;
 }
 
-/// The mark covers that symptom alone.
-void expect_open_bug(const char* id, const std::string& file, const std::string& symptom) {
-  const std::optional<Failure> failure = first_failure("open/" + file, 0, 48);
-  if (failure) {
-    EXPECT_EQ(failure->headline, symptom);
-  }
-  const test::OpenBug open_bug(id);
+void expect_none_fails(const std::string& file, int first, int seeds) {
+  const std::optional<Failure> failure = first_failure(file, first, seeds);
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
 
@@ -393,19 +388,17 @@ constexpr int kSeedsOfATest = 20;
 class ReplacedNodesServeEachOther : public testing::TestWithParam<int> {};
 
 TEST_P(ReplacedNodesServeEachOther, AndASettledEndIsFinal) {
-  const std::optional<Failure> failure =
-      first_failure("replaced-side-serves-on.yaml", GetParam(), kSeedsOfATest);
-  EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
+  expect_none_fails("replaced-side-serves-on.yaml", GetParam(), kSeedsOfATest);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplacedNodesServeEachOther, testing::Range(0, 200, kSeedsOfATest));
 
 TEST(Search, ASettledEndIsFinalThoughEachServerHasTwoHosts) {
-  expect_open_bug("W415", "two-hosts-of-each-server.yaml", "handed over a block after a settled end");
+  expect_none_fails("two-hosts-of-each-server.yaml", 0, 48);
 }
 
 TEST(Search, ALossPagesThoughAServersOtherHostHeldTheBlocks) {
-  expect_open_bug("L841", "old-host-holds-the-last-blocks.yaml", "lost a block in silence");
+  expect_none_fails("old-host-holds-the-last-blocks.yaml", 0, 48);
 }
 
 TEST(Search, ARepairThatIsStuckIsStillReported) {

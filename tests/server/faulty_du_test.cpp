@@ -38,7 +38,7 @@ TEST_F(FaultyDu, FreesNoBlockOfAnotherSite) {
 }
 
 TEST_F(FaultyDu, LeavesWarrantsForItsSitesNextHost) {
-  stage.say({kUpper}, kOwner, protocol::Warrant{.number = UINT32_MAX});
+  stage.say({kUpper}, kOwner, protocol::Permit{.number = UINT32_MAX});
   stage.say({kUpper}, kOwner, protocol::Census{.warrant = UINT32_MAX});
   cell.add(kSlot, kUser, 0);
   EXPECT_EQ(end_of(kSlot), history::End::kAcked);
@@ -49,8 +49,8 @@ TEST_F(FaultyDu, DoesNotKeepItsSitesNextHostFromBeingRemoved) {
   protocol::Context context(stage.settings, kOwner, host, 1 << 20, 0);
   Relayer relayer(context);
   Warrants warrants(context, relayer);
-  warrants.on_upper(0, 2, UINT32_MAX);
-  warrants.on_upper(0, 4, 0);
+  warrants.on_permit({0, 2, UINT32_MAX});
+  warrants.on_permit({0, 4, 0});
   warrants.on_plan(0, 7, {.number = 4});
   ASSERT_TRUE(warrants.admits(0, 7));
   host.known_map().learn({1, {{NodeId::site(0), {.is_out = true, .since = 1}}}});

@@ -54,6 +54,7 @@ void MapClient::start(node::Counters& counters, node::FolderId folder) {
   };
   turns_.emplace().on_wish(wake);
   known_map_->petitions().on_heard(wake);
+  known_map_->on_question(wake);
   membership::Follower::Process process{
       {{id_, &counters, folder}}, &*known_map_, [this](NodeId node) -> node::Duty& { return duty(node); }};
   process.spares = spares;

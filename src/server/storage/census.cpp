@@ -11,12 +11,18 @@ constexpr std::size_t kMostEntries = 2048;
 
 }  // namespace
 
-bool CensusTaker::on_warrant(NodeId upper, const protocol::Warrant& warrant) {
-  if (warrant.site >= context_.settings.sites) return context_.may_be_behind();
-  if (context_.settings.shard_of_site(warrant.site) != context_.shard) return false;
-  if (relayer_.tenures().of(warrant.site).upper == upper.index())
-    to(upper).add(protocol::Warrant{warrant.site,
-                                    sites_.warrants().on_upper(warrant.site, warrant.number, warrant.map)});
+bool CensusTaker::on_permit(NodeId upper, const protocol::Permit& permit) {
+  if (permit.site >= context_.settings.sites) return context_.may_be_behind();
+  if (context_.settings.shard_of_site(permit.site) != context_.shard) return false;
+  if (relayer_.tenures().of(permit.site).upper != upper.index()) return true;
+  if (const auto known = sites_.warrants().on_permit(permit))
+    to(upper).add(protocol::Warrant{permit.site, *known});
+  return true;
+}
+
+bool CensusTaker::on_renewal(NodeId upper, const protocol::Renewal& renewal) {
+  if (renewal.site >= context_.settings.sites) return context_.may_be_behind();
+  if (relayer_.tenures().of(renewal.site).upper == upper.index()) sites_.warrants().on_renewal(renewal.site);
   return true;
 }
 

@@ -17,7 +17,8 @@ class CensusTaker {
         answers_(context, NodeId::upper(0)) {}
 
   /// These return whether the message was good.
-  bool on_warrant(NodeId upper, const protocol::Warrant& warrant);
+  bool on_permit(NodeId upper, const protocol::Permit& permit);
+  bool on_renewal(NodeId upper, const protocol::Renewal& renewal);
   bool on_census(NodeId upper, const protocol::Census& census);
   /// After a datagram, so that the answers for all of its sites share one.
   void flush() { answers_.flush(); }
