@@ -100,7 +100,7 @@ class Ues {
 /// The calls take turns on the thread that also paces the fronthaul, so none may block.
 class Site {
  public:
-  /// In slots of the block's carrier, whichever way they go: 100 ms at 30 kHz.
+  /// In uplink slots of the block's carrier: 100 ms under FDD at 30 kHz, and 500 ms under DDDSU.
   static constexpr int kPatience = 200;
 
   virtual ~Site() = default;

@@ -361,7 +361,7 @@ TEST_F(OwnMac, AUesIndicationsWaitForThoseOfItsEarlierSlots) {
   EXPECT_THAT(site.statuses, ElementsAre(kPass, kFail, kPass, kRefused, kMissed, kRefused));
 }
 
-TEST_F(OwnMac, OnlyUplinkSlotsTakeAPduButAllOfItsCarriersCountAgainstABlock) {
+TEST_F(OwnMac, OnlyUplinkSlotsTakeAPduOrCountAgainstABlock) {
   protocol::Settings& settings = deployment.settings;
   settings.each_carrier.assign(settings.carriers(), settings.carrier(0));
   settings.tdd_pattern = "DDDSU";
@@ -374,9 +374,9 @@ TEST_F(OwnMac, OnlyUplinkSlotsTakeAPduButAllOfItsCarriersCountAgainstABlock) {
   end(send(0), End::kFailed);
   slot = 18;
   end(send(1), End::kAcked);
-  idle(2 * (fapi::Site::kPatience - 10));
+  idle(10 * (fapi::Site::kPatience - 2));
   EXPECT_THAT(mac->giving_up(), IsEmpty());
-  idle(2 * 20);
+  idle(10 * 17);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
 }
 

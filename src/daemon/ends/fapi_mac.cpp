@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 
 #include "base/error.h"
@@ -278,11 +277,7 @@ Slot FapiMac::oldest_start() {
 
 void FapiMac::sweep(UserId first) {
   const Requests& its = requests(first);
-  const auto carrier = settings_->carrier(settings_->carrier_of(first));
-  const int antennas = carrier.antennas;
-  // Only uplink slots are counted.
-  const std::int64_t patience =
-      std::llround(fapi::Site::kPatience * settings_->slot_share(carrier, Direction::kUplink));
+  const int antennas = settings_->carrier(settings_->carrier_of(first)).antennas;
   const Slot needs_no_credit = credit_.is_short ? oldest_start() : slot_at(kNever);
   for (UserId user = first; user < first + settings_->users_per_carrier; ++user) {
     UeWindow& own = window(user);
@@ -300,7 +295,8 @@ void FapiMac::sweep(UserId first) {
     const Seq until = awaited_until(user);
     for (Seq seq = own.mark; seq < until; ++seq) {
       Process& open = process(user, seq);
-      if (!own.is_open(seq) || open.on_air != kNoSlot || its.count - open.idle_since < patience) continue;
+      if (!own.is_open(seq) || open.on_air != kNoSlot || its.count - open.idle_since < fapi::Site::kPatience)
+        continue;
       open.idle_since = its.count;
       if (!site_.will_resend(user, seq)) give_up(user, seq);
     }
@@ -378,12 +374,9 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   if (credit_.is_short && !had_credit_to_spare_) return plan_;
   for (int index = 0; index < settings.carriers_per_site; ++index) {
     if (!has_uplink(index)) continue;
-    const double share =
-        settings.slot_share(settings.carrier(settings.carrier_of(first_user_) + index), Direction::kUplink);
-    const int per_sweep = std::max(static_cast<int>(kRequestsPerSweep * share), 1);
     if (Requests& its = requests_[index]; its.uncounted > 0) {
       --its.uncounted;
-    } else if (counters_.get(node::Counter::joining) == 0 && ++its.count % per_sweep == 0) {
+    } else if (counters_.get(node::Counter::joining) == 0 && ++its.count % kRequestsPerSweep == 0) {
       sweep(first_user_ + index * settings.users_per_carrier);
     }
   }
