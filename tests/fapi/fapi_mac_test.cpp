@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "history/buffer_recorder.h"
+#include "support/open_bug.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -361,7 +362,7 @@ TEST_F(OwnMac, AUesIndicationsWaitForThoseOfItsEarlierSlots) {
   EXPECT_THAT(site.statuses, ElementsAre(kPass, kFail, kPass, kRefused, kMissed, kRefused));
 }
 
-TEST_F(OwnMac, OnlyUplinkSlotsTakeAPduOrCountAgainstABlock) {
+TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
   protocol::Settings& settings = deployment.settings;
   settings.each_carrier.assign(settings.carriers(), settings.carrier(0));
   settings.tdd_pattern = "DDDSU";
@@ -376,8 +377,32 @@ TEST_F(OwnMac, OnlyUplinkSlotsTakeAPduOrCountAgainstABlock) {
   end(send(1), End::kAcked);
   idle(10 * (fapi::Site::kPatience - 2));
   EXPECT_THAT(mac->giving_up(), IsEmpty());
-  idle(10 * 17);
+  idle(10 * 20);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
+TEST_F(OwnMac, ADroppedBlockHoldsUpItsUserNoLongerUnderTdd) {
+  protocol::Settings& settings = deployment.settings;
+  settings.each_carrier.assign(settings.carriers(), settings.carrier(0));
+  settings.tdd_pattern = "DDDSU";
+  settings.each_carrier[0].duplex = protocol::Duplex::kTdd;
+  slot = 3;
+  end(send(0), End::kFailed);
+  slot = 8;
+  end(send(1), End::kAcked);
+  idle(fapi::Site::kPatience + 20);
+  const test::OpenBug open_bug("H1200");
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
+TEST_F(OwnMac, AMacThatResendsABlockTooLateIsToldThatTheSiteGaveItUp) {
+  end(send(0), End::kFailed);
+  end(send(1), End::kAcked);
+  idle(fapi::Site::kPatience + 20);
+  EXPECT_THAT(plan({{3, 0, 0, 10, 9}}), IsEmpty());
+  EXPECT_EQ(mac->on_safe(3, 1), 1);
+  EXPECT_THAT(plan({{3, 0, 0, 10, 9}}), IsEmpty());
+  EXPECT_THAT(site.errors, ElementsAre(HasSubstr("will_resend"), HasSubstr("will_resend")));
 }
 
 TEST_F(OwnMac, AWindowFullOfDroppedBlocksIsGivenUpThoughNoneHasAnAck) {
@@ -513,6 +538,14 @@ TEST_F(OwnMac, ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent
   for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
     mac->on_outcome(send(1), {.end = End::kRefused, .server = {}, .waits_for_mark = true});
   EXPECT_EQ(mac->given_up_until(3), 1);
+}
+
+TEST_F(OwnMac, AMacThatInsistsOnALaterBlockWhileMemoryIsFullMayStillResendTheOlder) {
+  end(send(0), End::kFailed);
+  for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
+    mac->on_outcome(send(1), {.end = End::kRefused, .server = {}, .waits_for_mark = true});
+  const test::OpenBug open_bug("W1310");
+  EXPECT_EQ(plan({{3, 0, 0, 10, 9}}).size(), 1);
 }
 
 // Those refusals are what keeps the credit short.

@@ -204,8 +204,12 @@ std::string_view FapiMac::fault_of_allocation(const protocol::CheckedPusch& chec
 std::string_view FapiMac::fault_of_block(const PuschPdu& pdu, const phy::Pusch& pusch) {
   const UeWindow& own = window(pdu.ue);
   if (pdu.seq == own.next()) return may_start(pdu.ue) ? "" : "the UE may not start a block now";
-  if (!own.is_open(pdu.seq)) return "its seq is neither an open block's nor next_seq";
   const Process& open = process(pdu.ue, pdu.seq);
+  if (!own.is_open(pdu.seq)) {
+    return open.expired == pdu.seq
+               ? "the site has given the block up, after kPatience unscheduled slots. See Site::will_resend"
+               : "its seq is neither an open block's nor next_seq";
+  }
   if (open.on_air != kNoSlot) return "the block's last transmission has had no CRC.indication yet";
   if (open.last.head.rb_size == 0) return {};
   const auto fault = nr::find_retransmission_fault(last_of(pdu.ue, open).pdu, pusch.pdu);
@@ -298,7 +302,7 @@ void FapiMac::sweep(UserId first) {
       if (!own.is_open(seq) || open.on_air != kNoSlot || its.count - open.idle_since < fapi::Site::kPatience)
         continue;
       open.idle_since = its.count;
-      if (!site_.will_resend(user, seq)) give_up(user, seq);
+      if (!site_.will_resend(user, seq) && give_up(user, seq)) open.expired = seq;
     }
   }
 }

@@ -83,6 +83,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   struct Process {
     Slot on_air = kNoSlot;
     Seq seq = 0;
+    std::optional<Seq> expired = {};  ///< the same, once the site has given the block up
     Slot started = kNoSlot;
     std::int64_t idle_since = 0;  ///< in its carrier's requests
     protocol::PackedPusch last;   ///< its latest transmission, which has no PRBs if there was none
