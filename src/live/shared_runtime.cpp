@@ -85,6 +85,7 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
   }
   std::ranges::transform(nodes_, dues_.begin(), &HostedNode::due);
   Idler idler(*port_, environment_->polls());
+  const bool has_uppers = by_id_.front().first.kind() == NodeKind::kUpper;
   Nanos received = kLongAgo;
   Nanos read_until = kNever;
   for (Nanos now = timebase_.now(); !stop.load(std::memory_order_relaxed);) {
@@ -108,8 +109,7 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
       const Nanos began = std::exchange(now, timebase_.now());
       // A site must read its verdicts before their deadline. But an upper node's reading calls the
       // application, and must not keep the downlink waiting. It has at least as long as the turns take.
-      if (by_id_.front().first.kind() == NodeKind::kUpper)
-        read_until = std::max(std::ranges::min(dues_), now + (now - began));
+      if (has_uppers) read_until = std::max(std::ranges::min(dues_), now + (now - began));
     }
     if (!has_work && unsent_.empty()) {
       idler.idle(timebase_, due);
@@ -118,7 +118,9 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
       continue;
     }
     idler.note_work();
-    if (!has_work || now - first_unsent_ >= kGatherTime || unsent_.size() == kMaxUnsentTurns)
+    // An upper node that wants another turn at once may spend it on a long call of the application.
+    const bool may_block = has_uppers && *least <= now;
+    if (!has_work || may_block || now - first_unsent_ >= kGatherTime || unsent_.size() == kMaxUnsentTurns)
       now = flush(now);
     busy_ += now - start;
     next.counters().add(node::Counter::busy_ns, timebase_.wall_span(now - start));

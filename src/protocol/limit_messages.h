@@ -14,7 +14,7 @@ struct Intake {
   std::uint32_t blocks = 0;  ///< in `kSlots`
   constexpr auto fields() { return std::tie(blocks); }
 
-  static constexpr int kSlots = 16;
+  static constexpr int kSlots = 4096;
   /// It holds this long unless it is said again, so a site whose upper node has died is served as ever.
   static constexpr Slot kLasts = slot_at(millis(20));
 };

@@ -6,6 +6,7 @@
 #include "node/carrier_counters.h"
 #include "protocol/cells.h"
 #include "protocol/clock_check.h"
+#include "protocol/relay_parts.h"
 #include "protocol/subject.h"
 #include "upper/intake_limit.h"
 #include "upper/petitioner.h"
@@ -62,6 +63,12 @@ class Endpoint final : public node::Node {
 
   Nanos on_time(Nanos now) override {
     context_.now = now;
+    if (has_blocks_to_resume()) {
+      pace_.resume([&](const User& user) {
+        if (SiteLink* site = find(context_.settings.site_of_user(user.place))) site->resume(user);
+      });
+      return now;
+    }
     const Nanos wake = submissions_.advance(now, [&](Slot slot) {
       if (is_stale_) return;
       if (is_serving_) submit_all(slot);
@@ -72,8 +79,9 @@ class Endpoint final : public node::Node {
         if (SiteLink* link = seat.serving()) link->follow_syncs();
       }
       servers_.flush();
+      pace_.on_submission(submissions_.time_of(slot));
     });
-    return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
+    return std::min(has_blocks_to_resume() ? now : wake, ticks_.advance(now, [&](Slot /*slot*/) {
       if (is_stale_) return;
       follow_configuration();
       if (context_.settings.dus) petitioner_.tick();
@@ -99,6 +107,7 @@ class Endpoint final : public node::Node {
     const auto seat = seats_.find(site);
     return seat == seats_.end() ? nullptr : seat->second.serving();
   }
+  bool has_blocks_to_resume() const { return is_serving_ && pace_.is_ready(); }
   /// Whether a peer may rightly take this node for the site's, though it does not serve it.
   bool may_have_had(int site) const { return succession_ && site >= 0 && site < context_.settings.sites; }
 
@@ -252,7 +261,7 @@ class Endpoint final : public node::Node {
     if (intake_.tick()) {
       delivered_.resize(links_.size());
       std::ranges::transform(links_, delivered_.begin(), &SiteLink::take_delivered);
-      intake_.end_round(context_.steady(context_.now), delivered_);
+      intake_.end_round(context_.steady(context_.now), delivered_, pace_.capacity());
     }
     ++first_site_;
     for (std::size_t turn = 0; turn < links_.size(); ++turn)
@@ -269,16 +278,28 @@ class Endpoint final : public node::Node {
         site->prefetch(relay.block.user);
       return true;
     });
-    return for_each_entry<Relay>(payload, [&](const Relay& relay, Bytes block) {
-      const int index = context_.settings.site_of_user(relay.block.user);
-      SiteLink* site = find(index);
-      return site != nullptr ? site->on_relay(server, relay, block) : may_have_had(index);
+    return for_each_entry<Relay>(
+        payload, [&](const Relay& relay, Bytes block) { return on_relay(server, relay, block); });
+  }
+
+  bool on_relay(NodeId server, const Relay& relay, Bytes block) {
+    const int index = context_.settings.site_of_user(relay.block.user);
+    SiteLink* site = find(index);
+    return site != nullptr ? site->on_relay(server, relay, block) : may_have_had(index);
+  }
+
+  bool on_relay_parts(NodeId server, Bytes payload) {
+    return for_each_entry<RelayPart>(payload, [&](const RelayPart& part, Bytes bytes) {
+      if (!PartJoiner::is_sound(part)) return false;
+      const std::vector<std::uint8_t> block = parts_.add(server, part, bytes);
+      return block.empty() || on_relay(server, part.relay, block);
     });
   }
 
   // A server that has been replaced may still have the last copy of a block.
   void take_relays(const node::Datagram& datagram) {
     fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      if (type == RelayPart::kType) return on_relay_parts(datagram.envelope.from, payload);
       return type != Relay::kType || on_relays(datagram.envelope.from, payload);
     });
   }
@@ -299,6 +320,8 @@ class Endpoint final : public node::Node {
           return for_each_entry<Hello>(payload, [&](const Hello& hello) {
             if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard).add(Hello{true});
           });
+        case RelayPart::kType:
+          return on_relay_parts(server, payload);
         case Repeat::kType:
           return for_each_entry<Repeat>(payload, [&](const Repeat& repeat) {
             servers_.to_shard(server, datagram.envelope.shard).add(Receipt{repeat.block});
@@ -410,6 +433,7 @@ class Endpoint final : public node::Node {
         context_.count(Counter::downlink_shed);
       }
     }
+    if (handed_in > 0) pace_.on_downlink_data();
     limit_.on_submitted(index, asked, handed_in);
     site.blanks().on_data(slot, with_data, site.boot());
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
@@ -429,7 +453,9 @@ class Endpoint final : public node::Node {
   Calls calls_{context_, application_};
   Boots boots_{context_};
   Petitioner petitioner_{context_};
-  SiteLink::Shared shared_{context_, calls_, servers_, boots_};
+  PartJoiner parts_;
+  DeliveryPace pace_{context_};
+  SiteLink::Shared shared_{context_, calls_, servers_, boots_, pace_};
   Seats seats_;
   std::optional<Succession> succession_;  ///< without one, it has the sites that are dealt to it
   std::vector<Seat*> in_turn_;            ///< in the order in which this slot's downlink goes

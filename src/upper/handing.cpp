@@ -37,6 +37,7 @@ void Handing::deliver(const Copy& copy, bool is_marked) {
     calls_.application().deliver_in_doubt(block_of(copy), entry, context_.now);
     context_.count(Counter::delivered_in_doubt);
   }
+  pace_.on_delivered();
   ++delivered_;
   context_.count(Counter::delivered);
   context_.count(Counter::delivered_bytes, std::ssize(copy.bytes));

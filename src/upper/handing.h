@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "upper/delivery_pace.h"
 #include "upper/ledger.h"
 #include "upper/server_links.h"
 
@@ -24,10 +25,11 @@ struct Copy {
 class Handing {
  public:
   /// The arguments outlive it.
-  Handing(protocol::Context& context, Calls& calls, Ledger& ledger, ServerLinks& servers)
-      : context_(context), calls_(calls), ledger_(ledger), servers_(servers) {}
+  Handing(protocol::Context& context, Calls& calls, Ledger& ledger, ServerLinks& servers, DeliveryPace& pace)
+      : context_(context), calls_(calls), ledger_(ledger), servers_(servers), pace_(pace) {}
 
   protocol::Context& context() const { return context_; }
+  DeliveryPace& pace() const { return pace_; }
 
   /// What the site's copies that wait in its streams take of the arena.
   std::size_t& waiting_bytes() { return waiting_bytes_; }
@@ -69,6 +71,7 @@ class Handing {
   Calls& calls_;
   Ledger& ledger_;
   ServerLinks& servers_;
+  DeliveryPace& pace_;
   /// Bounded by the servers' held memory, which each of these takes a part of.
   std::deque<Unsynced> unsynced_;
   std::size_t waiting_bytes_ = 0;

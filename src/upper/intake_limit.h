@@ -19,21 +19,26 @@ class IntakeLimit {
   void on_datagram(Nanos wait) { least_wait_ = std::min(least_wait_, wait); }
   /// Returns whether a round ends. A stall is one tick, so it alone is no standing queue.
   bool tick() { return ++ticks_ % kRoundTicks == 0; }
-  /// With the blocks that each site has had delivered in it, which it sorts.
-  void end_round(Nanos now, std::span<std::int64_t> blocks) {
+  /// With the blocks that each site has had delivered in it, which it sorts. `paced` is
+  /// DeliveryPace::capacity.
+  void end_round(Nanos now, std::span<std::int64_t> blocks, std::optional<double> paced = {}) {
     const auto slots =
         std::max<double>(static_cast<double>(now - std::exchange(began_, now)) / kSlotTime, kRoundTicks);
     const Nanos wait = std::exchange(least_wait_, kNever);
     const bool is_full = wait != kNever && wait > kSlotTime;
     const double taken = is_full ? static_cast<double>(std::reduce(blocks.begin(), blocks.end())) / slots : 0;
-    if (const double before = std::exchange(taken_, taken); before > 0 && taken > 0) {
+    if (const double before = std::exchange(taken_, taken); paced || (before > 0 && taken > 0)) {
       // A stall may have spoilt one of the two.
-      budget_ = kDrainShare * std::max(before, taken);
+      budget_ = kDrainShare * paced.value_or(std::max(before, taken));
+      is_paced_ = paced.has_value();
       calm_ = 0;
     } else if (calm_ < kCalmRounds) {
       budget_ *= 1 + kRegain * ++calm_;
     }
-    if (calm_ < kCalmRounds) part_ = fair_part(budget_ * slots, blocks) / slots;
+    if (calm_ == kCalmRounds || blocks.empty()) return;
+    // A round has too few paced blocks to show which sites send the least.
+    part_ =
+        is_paced_ ? budget_ / static_cast<double>(blocks.size()) : fair_part(budget_ * slots, blocks) / slots;
   }
 
   /// For each site, if there is a limit.
@@ -70,6 +75,7 @@ class IntakeLimit {
   double budget_ = 0;
   double part_ = 0;
   int calm_ = kCalmRounds;
+  bool is_paced_ = false;
 };
 
 }  // namespace ranpool::upper

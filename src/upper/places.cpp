@@ -124,6 +124,12 @@ Places::Reply Places::on_copy(const Copy& copy) {
   return Reply::kNothing;
 }
 
+void Places::resume(const User& user) {
+  const Name name{user.place, user.generation};
+  if (Stream* stream = find(name)) stream->resume();
+  tidy(name);
+}
+
 Generation Places::top(UserId user) {
   const auto& streams = place(user).streams;
   return std::max(ledger_.top(user), streams.empty() ? 0 : streams.rbegin()->first);

@@ -30,6 +30,8 @@ class Places {
   enum class Reply : std::uint8_t { kNothing, kConfirm, kLacking, kBadBlock };
   /// Without its bytes, it is a reminder.
   Reply on_copy(const Copy& copy);
+  /// As Stream::resume. The user may have ended.
+  void resume(const User& user);
 
   // The present run's word.
   void on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox);

@@ -30,6 +30,7 @@ SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, s
       outbox_(context_, NodeId::site(site)),
       ledger_(context_, calls_, site, entries, term),
       turn_(context_, calls_, ledger_, term),
+      handing_(context_, calls_, ledger_, servers_, shared.pace),
       notice_{slot_at(kLongAgo), pair} {}
 
 void SiteLink::begin(const Tenure& tenure) {

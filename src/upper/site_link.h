@@ -19,6 +19,7 @@ class SiteLink {
     Calls& calls;
     ServerLinks& servers;
     const Boots& boots;
+    DeliveryPace& pace;
   };
 
   /// What `shared` names outlives it.
@@ -57,6 +58,7 @@ class SiteLink {
   std::int64_t take_delivered() { return handing_.take_delivered(); }
   /// The application syncs this only while the node has the claim.
   void touch_ledger() { ledger_.touch(); }
+  void resume(const User& user) { places_.resume(user); }
   void on_stop();
   /// As Places::prefetch.
   void prefetch(UserId user) const { places_.prefetch(user); }
@@ -115,7 +117,7 @@ class SiteLink {
   Warrantor warrantor_{ledger_, turn_, boots_, servers_};
   RollCall roll_{context_, calls_, ledger_, boots_};
   Census census_{context_, ledger_, boots_, servers_};
-  Handing handing_{context_, calls_, ledger_, servers_};
+  Handing handing_;
   Places places_{context_, calls_, ledger_, handing_, boots_, census_};
   Alarm alarm_{context_, ledger_, handing_, places_, boots_, census_, warrantor_};
 

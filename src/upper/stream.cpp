@@ -63,7 +63,7 @@ void Stream::on_copy(const Copy& copy) {
     marks_.assign(1, {copy.id.run, 0, cursor_ + 1});
   }
   // The next block needs no memory, so a full arena cannot stop a user for good.
-  if (copy.id.seq == cursor_ && (is_marked(copy.id) || is_in_doubt())) {
+  if (copy.id.seq == cursor_ && (is_marked(copy.id) || is_in_doubt()) && may_deliver()) {
     deliver(copy);
     return advance();
   }
@@ -131,9 +131,10 @@ void Stream::advance() {
     Waiting* waiting = &*waiting_.begin();
     if (waiting->copy.id.seq < cursor_) {
       handing_.pass(waiting->copy, is_marked(waiting->copy.id));
-    } else if (waiting = next_waiting(); waiting != nullptr) {
+    } else if (waiting = next_waiting(); waiting != nullptr && may_deliver()) {
       deliver(waiting->copy);
     } else {
+      if (waiting != nullptr && !std::exchange(is_held_, true)) handing_.pace().hold({user_, generation_});
       break;
     }
     forget(*waiting);
@@ -142,6 +143,11 @@ void Stream::advance() {
       (cursor_ < leave_->second && !handing_.context().planted(PlantedBug::kEndAtOnce)))
     return;
   end(span_to(Kind::kVoid, leave_->first, first_seq(generation_ + 1)), true);
+}
+
+void Stream::resume() {
+  is_held_ = false;
+  advance();
 }
 
 void Stream::on_mark(RunId run, Seq first, Seq next) {

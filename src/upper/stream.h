@@ -50,6 +50,8 @@ class Stream {
   void on_gone(Seq next);
   /// An application had synced the numbers up to there, and this one has not.
   void on_freed(Seq next) { mark_ = std::max(mark_, next); }
+  /// Its turn has come, after DeliveryPace::hold.
+  void resume();
   /// Its site will say no more of it.
   void orphan();
   /// Tells the history, if it is one.
@@ -81,6 +83,8 @@ class Stream {
   bool is_marked(const protocol::CopyId& id) const;
   bool is_rival(const Copy& copy) const { return origin_ && copy.origin.run != *origin_; }
   Waiting* next_waiting();
+  /// One that is in doubt never waits, since the servers' answers are judged as if it had taken all it can.
+  bool may_deliver() const { return handing_.pace().may_deliver() || is_in_doubt(); }
   void deliver(const Copy& copy);
   void advance();
   void save_origin();
@@ -104,6 +108,7 @@ class Stream {
   boost::container::small_vector<Marked, 1> marks_;
   std::optional<std::pair<RunId, Seq>> leave_;
   bool is_orphan_ = false;
+  bool is_held_ = false;
   boost::intrusive::multiset<Waiting, boost::intrusive::key_of_value<SeqOf>> waiting_;
 };
 

@@ -1,6 +1,6 @@
 """A surge at one site takes little from the others, also where their upper node is what it overloads."""
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 from harness.system import TIME_SCALE
 
 
@@ -9,9 +9,11 @@ class SwampedUpper(FaultTest):
         # Four blocks a slot then take twice the node's time.
         self.assert_the_downlink_stays(block_us=250)
 
-    @open_bug("T1305")
     def test_application_that_takes_slots_for_each_block_leaves_the_downlink_on_the_air(self) -> None:
         self.assert_the_downlink_stays(block_us=5000)
+
+    def test_application_that_takes_a_millisecond_for_each_block_leaves_the_downlink_on_the_air(self) -> None:
+        self.assert_the_downlink_stays(block_us=1000)
 
     def assert_the_downlink_stays(self, block_us: int) -> None:
         pool = self.serving(Pool(sites=2))

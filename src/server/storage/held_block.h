@@ -25,6 +25,8 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
   Ack ack = Ack::kByPartner;
   NodeId heard_from;  ///< only for the history, which must not take the pairing's word
 
+  std::uint16_t repeats = 0;
+  std::uint16_t parts_sent = 0;  ///< of the repeat that is under way
   Nanos relay_due = 0;
 };
 

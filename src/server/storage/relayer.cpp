@@ -1,5 +1,7 @@
 #include "server/storage/relayer.h"
 
+#include "protocol/relay_parts.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -14,6 +16,11 @@ constexpr Nanos kUpperSilence = millis(5);
 constexpr Nanos kGreetEvery = millis(50);
 // 2 Gbit/s: a backlog must not flood the upper nodes, or crowd out the present slot.
 constexpr std::int64_t kRepeatBytesPerSlot = 120'000;
+
+protocol::Relay relay_of(const HeldBlock& block) {
+  const auto length = static_cast<std::uint32_t>(block.bytes.size());
+  return {block.id, block.origin, block.partner, block.attempt.slot, block.snr, length};
+}
 
 }  // namespace
 
@@ -49,8 +56,7 @@ void Relayer::track(HeldBlock& block) { move(block, upper_of(block).recent, kFir
 void Relayer::relay(const HeldBlock& block) { write(block, block.bytes.bytes()); }
 
 void Relayer::write(const HeldBlock& block, Bytes bytes) {
-  upper_of(block).outbox.add_with(
-      protocol::Relay{block.id, block.origin, block.partner, block.attempt.slot, block.snr}, bytes);
+  upper_of(block).outbox.add_with(relay_of(block), bytes);
 }
 
 void Relayer::hurry(HeldBlock& block) { move(block, upper_of(block).wanted, 0); }
@@ -126,22 +132,32 @@ void Relayer::expire(Upper& upper) const {
   }
 }
 
-void Relayer::repeat(Upper& upper, Queue& queue) {
+std::size_t Relayer::write_packet(Upper& upper, HeldBlock& block) {
   // The messages about it, with their headers.
   constexpr std::size_t kAround =
-      wire_size<protocol::Relay>() + wire_size<protocol::Repeat>() + 2 * fronthaul::kEcpriOverheadBytes;
+      wire_size<protocol::RelayPart>() + wire_size<protocol::Repeat>() + 2 * fronthaul::kEcpriOverheadBytes;
+  const std::size_t room = protocol::fronthaul_limit(context_.settings) - node::kEnvelopeBytes;
+  protocol::RelayPart part{relay_of(block), static_cast<std::uint16_t>(room - kAround)};
+  // A full queue drops the same packets of each burst, so each repeat begins with another part.
+  part.index = static_cast<std::uint16_t>((block.parts_sent + block.repeats) % part.count());
+  const Bytes bytes = part.of(block.bytes.bytes());
+  const std::size_t size = bytes.size() + kAround;
+  // One lost piece loses a whole datagram, so a full port would let no long one through.
+  if (upper.packed == 0 || upper.packed + size > room) flush(upper);
+  part.count() == 1 ? relay(block) : upper.outbox.add_with(part, bytes);
+  block.parts_sent = static_cast<std::uint16_t>((block.parts_sent + 1U) % part.count());
+  if (block.parts_sent == 0) ++block.repeats;
+  upper.packed += size;
+  allowance_.spend_on_block(bytes.size());
+  return size;
+}
+
+void Relayer::repeat(Upper& upper, Queue& queue) {
   while (!queue.empty() && allowance_.has_room() && upper.pace.has_room()) {
     HeldBlock& block = queue.front();
-    const std::size_t size = block.bytes.size() + kAround;
-    // One lost piece loses a whole datagram, so a full port would let no long one through.
-    if (upper.packed == 0 ||
-        node::kEnvelopeBytes + upper.packed + size > protocol::fronthaul_limit(context_.settings))
-      flush(upper);
-    relay(block);
+    upper.pace.spend(write_packet(upper, block));
+    if (block.parts_sent != 0) continue;
     upper.outbox.add(protocol::Repeat{block.id});
-    upper.packed += size;
-    upper.pace.spend(size);
-    allowance_.spend_on_block(block.bytes.size());
     move(block, upper.in_flight, RepeatPace::kRound);
   }
 }
@@ -154,16 +170,21 @@ void Relayer::remind(Upper& upper, Queue& queue) {
   }
 }
 
-// A silent upper node gets one block now and then, which it answers when it is back.
+// A silent upper node gets one block now and then, which it answers when it is back. Nothing shows what its
+// port takes, so the parts go at the slowest pace.
 void Relayer::try_one(Upper& upper) {
-  if (context_.now < upper.repeated + kUpperSilence || !allowance_.has_room()) return;
   for (Queue* queue : {&upper.wanted, &upper.forgotten, &upper.recent, &upper.old}) {
     if (queue->empty() || queue->front().relay_due > context_.now) continue;
     HeldBlock& block = queue->front();
-    relay(block);
-    allowance_.spend_on_block(block.bytes.size());
-    upper.repeated = context_.now;
-    return move(block, upper.old, kLaterRepeats);
+    if (block.parts_sent == 0) {
+      if (context_.now < upper.repeated + kUpperSilence || !allowance_.has_room()) return;
+      upper.repeated = context_.now;
+    }
+    for (std::size_t sent = 0; sent < upper.pace.slowest() && allowance_.has_room();) {
+      sent += write_packet(upper, block);
+      if (block.parts_sent == 0) return move(block, upper.old, kLaterRepeats);
+    }
+    return;
   }
 }
 

@@ -82,6 +82,8 @@ class Relayer {
   void write(const HeldBlock& block, Bytes bytes);
   void move(HeldBlock& block, Queue& queue, Nanos wait) const;
   void expire(Upper& upper) const;
+  /// The block, or its next part. Returns the bytes that it takes.
+  std::size_t write_packet(Upper& upper, HeldBlock& block);
   void repeat(Upper& upper, Queue& queue);
   void remind(Upper& upper, Queue& queue);
   void try_one(Upper& upper);

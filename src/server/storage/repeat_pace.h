@@ -35,7 +35,9 @@ class RepeatPace {
     lost_ = received_ = 0;
   }
   bool has_room() const { return left_ > 0; }
-  /// A large block is paid off over the following slots.
+  /// In bytes a slot.
+  std::size_t slowest() const { return static_cast<std::size_t>(most_ / kSlowest); }
+  /// A packet that is larger than a slot's share is paid off over the following slots.
   void spend(std::size_t bytes) { left_ -= static_cast<std::int64_t>(bytes); }
   void on_receipt() { ++received_; }
   void on_loss() { ++lost_; }

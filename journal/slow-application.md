@@ -1,0 +1,16 @@
+# An application that is slow over every block
+
+The problem is [T1305](bugs/T1305-very-slow-application-blanks-the-downlink.md). A call of 5 ms costs eight slots of downlink whenever it is made, so the only choice is how many such calls to make.
+
+| Option | Result |
+| --- | --- |
+| Ask for the downlink from a second thread | Not tried. The library promises never to call from two threads at once |
+| Only limit the sites, as T907's fix does | 23% of the downlink aired at 1 ms a block, in stretched time. The limit fills three quarters of the thread by design |
+| **Hold blocks in their streams, and rest after a long call** | Over 80% airs at 1 ms and at 5 ms, in the same test |
+
+The rest is ten times what a call takes beyond 1.1 ms. The uplink pays, since it can wait and the downlink cannot.
+
+- A call's length is the least of the last three. Otherwise one stall of the host would be paid for ten times over. An application that is slow only now and then is therefore not paced.
+- A node with no downlink for 32 ms does not rest.
+- An orphan's blocks are not held. The servers' answers about it are judged as if it had taken all that it can.
+- Blocks that were acknowledged before the third slow call wait for their turns too, which can take seconds.
