@@ -1,6 +1,6 @@
 """A site keeps the samples of each acknowledged block until the application has synced it."""
 
-from harness import FaultTest, Pool, edit, now
+from harness import FaultTest, Node, Pool, edit, now
 
 
 def pause_servers_over_a_hole(pool: Pool) -> bool:
@@ -11,6 +11,10 @@ def pause_servers_over_a_hole(pool: Pool) -> bool:
     pool.allow(0.02)
     acks = pool.site.records("pass")
     return any(ack.place == place and ack.seq > seq for place, seq in pool.site.open_blocks() for ack in acks)
+
+
+def is_full(server: Node) -> bool:
+    return server.metric("held_bytes") >= 0.75 * server.metric("held_limit_bytes") > 0
 
 
 def narrow_carriers(pool: Pool) -> None:
@@ -46,6 +50,19 @@ class ThirdCopy(FaultTest):
         pool.site.turn(load=0.3)
         pool.expect_service()
         pool.judge()
+
+    def test_full_backlog_is_secured_beside_new_blocks(self) -> None:
+        pool = self.serving(Pool(etcd=True, settings={"pool.held_mb": 0.5}))
+        pool.power_off(pool.upper)
+        pool.until("the servers are full", lambda: any(map(is_full, pool.servers)))
+        backlog = len(pool.ledger().missing())
+        pool.destroy(*pool.servers)
+        pool.start(*pool.servers)
+        pool.allow(1, lambda: sum(node.metric("held_blocks") for node in pool.servers) > 2 * backlog)
+        pool.allow(0.3)
+        pool.power_off(pool.site)
+        pool.start()
+        pool.judge(may_alarm=True)
 
     def test_site_restarts_beside_the_last_server(self) -> None:
         pool = self.serving(Pool())

@@ -66,9 +66,9 @@ bool Recovery::tell_if_held(Site& site, const CopyId& id) {
 }
 
 void Recovery::on_secure(Site& site, const Secure& secure) {
-  // As a block above its mark, so that it leaves room for those that the upper node waits for.
-  if (!tell_if_held(site, secure.block) && store_.has_room(secure.block, 1))
-    on_recall(site, {secure.block, secure.failures});
+  if (tell_if_held(site, secure.block)) return;
+  if (!store_.has_room_to_repair(secure.block.user)) return context_.count(node::Counter::out_of_memory);
+  on_recall(site, {secure.block, secure.failures});
 }
 
 void Recovery::on_recall(Site& site, const Recall& recall) {

@@ -33,6 +33,9 @@ class Store {
   bool has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
     return quota_.has_room(id, above_mark, blocks_);
   }
+  /// The same for one that has been acknowledged. New blocks cannot take this room, and it leaves some for
+  /// those that the upper node waits for.
+  bool has_room_to_repair(UserId user) const { return quota_.fits(user, 0, false); }
 
   struct Passed {
     protocol::Copy copy;
