@@ -42,6 +42,7 @@ struct DecodeJob final : ServerJob {
   protocol::BlockCheck check = protocol::BlockCheck::kPool;
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck
   bool is_unkept = false;   ///< as in PartialDecoding
+  bool is_of_parts = false;
   phy::Decoding decoding;
   std::array<Buffer, phy::kMaxTransmissions> samples;  ///< the last is filled from `runs`
   fronthaul::SampleRuns runs;

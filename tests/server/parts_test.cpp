@@ -115,5 +115,33 @@ TEST_F(SlowSpell, AnIdlePoolSoonDecodesAWideBlockAgain) {
   EXPECT_LT(stage.now() - since, millis(100));
 }
 
+protocol::Settings quick_code_blocks() {
+  protocol::Settings settings = one_code_block_at_a_time();
+  settings.phy.us_per_block = 20;
+  return settings;
+}
+
+struct SlowOwner : OneBlock {
+  SlowOwner() : OneBlock(quick_code_blocks(), 60) {}
+};
+
+TEST_F(SlowOwner, ASurvivorThatCouldDecodeTheWholeBlockGoesOnFromItsParts) {
+  constexpr Slot kSlots = 200;
+  stage.logging = false;
+  stage.start(kUpper);
+  stage.host(kOwner).slowdown = 25;
+  cell.before_plan = [&](Slot slot) {
+    if (slot > 0 && slot < kSlots && slot % 8 == 0) cell.add(slot, kUser + 1, cell.mark(kUser + 1), 4, 10);
+  };
+  stage.run_until(stage.settings.deadline_of(kSlots));
+  for (int part = 0; part < phy::kMaxTransmissions; ++part) ASSERT_EQ(attempt(), End::kFailed);
+  stage.kill(kOwner);
+  stage.run_for(millis(10));
+  const std::int64_t before = stage.counter(kStandby, node::Counter::code_blocks_decoded);
+  EXPECT_LE(failures_to_come(), 1);
+  EXPECT_LE(stage.counter(kStandby, node::Counter::code_blocks_decoded) - before,
+            code_blocks() - phy::kMaxTransmissions);
+}
+
 }  // namespace
 }  // namespace ranpool::server

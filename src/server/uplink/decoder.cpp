@@ -44,8 +44,8 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     job.samples[decoding.reception_count] = kept.buffer;
     decoding.receptions[decoding.reception_count++] = kept.reception;
   };
-  if (pusch.transmission > 0 || attempt.is_cut())
-    soft_.forget_unkept(attempt.id(), {attempt.kept_from, slot.slot}, attempt.is_cut());
+  if (pusch.transmission > 0 || attempt.is_in_parts())
+    soft_.forget_unkept(attempt.id(), {attempt.kept_from, slot.slot}, attempt.is_in_parts());
   if (pusch.transmission > 0) {
     SoftStore::Block* soft = soft_.find(attempt.id());
     Slot last = slot_at(kLongAgo);
@@ -61,7 +61,7 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
                                                    static_cast<std::uint8_t>(decoding.reception_count)});
   }
   // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
-  if (pusch.transmission > 0 || attempt.is_cut()) {
+  if (pusch.transmission > 0 || attempt.is_in_parts()) {
     PartialDecoding earlier = soft_.take_progress(attempt.id(), pusch);
     job.progress = std::move(earlier.bytes);
     job.is_unkept = earlier.is_unkept;
@@ -83,7 +83,7 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   if (!is_small) job.scratch = context.arena.buffer(scratch_bytes);
   if (!job.progress || (!is_small && !job.scratch)) return false;
   decoding.progress = job.progress.data();
-  if (attempt.is_cut() && decoding.resume) job.skip_passed();
+  if (attempt.is_in_parts() && decoding.resume) job.skip_passed();
   return true;
 }
 
@@ -100,8 +100,9 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   const HeldBlock* held =
       attempt.entry.waited > 0 || pusch.transmission > 0 ? store_.find(attempt.id()) : nullptr;
   const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
-  const PartialDecoding whole =
-      pusch.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), pusch) : PartialDecoding{};
+  const PartialDecoding whole = pusch.transmission > 0 || attempt.is_in_parts()
+                                    ? soft_.find_whole(attempt.id(), pusch)
+                                    : PartialDecoding{};
   const protocol::BlockCheck check = context.settings.carrier(pusch.carrier).block_check;
   if (is_held || whole.bytes) {
     if (pusch.transmission > 0) {
@@ -120,6 +121,7 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   job->id = attempt.id();
   job->check = check;
   job->decoding.needs_parity = protocol::needs_parity(check, attempt.pusch.code_blocks());
+  job->is_of_parts = attempt.is_in_parts();
   job->task_count = attempt.code_blocks;
   if (!gather(*job, slot, attempt)) {
     context.count(Counter::out_of_memory);
@@ -156,7 +158,7 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   if (is_whole ||
       (!job->crc_passed && (job->decoding.resume || decoded > 0) && store_.find(job->id) == nullptr)) {
     const phy::Pusch& of = job->decoding.receptions[job->decoding.reception_count - 1].pusch;
-    soft_.keep_progress(job->id, {job->progress, of, job->is_unkept, is_whole});
+    soft_.keep_progress(job->id, {job->progress, of, job->is_unkept, is_whole, job->is_of_parts});
   }
   const auto [slot, found] = find_attempt(slots_, job->attempt.site, job->attempt.slot, job->attempt.index);
   if (found == nullptr || found->job != job.get()) return;
@@ -250,7 +252,7 @@ void Decoder::resolve(Attempt& attempt, bool passed) {
   if (!passed || std::exchange(attempt.passed, true)) return;
   attempt.samples = {};
   const bool may_have_soft_state =
-      attempt.pusch.transmission > 0 || attempt.entry.waited > 0 || attempt.kept || attempt.is_cut();
+      attempt.pusch.transmission > 0 || attempt.entry.waited > 0 || attempt.kept || attempt.is_in_parts();
   // The ACK may be late, and the partner then die. If the copy went elsewhere, only the soft state is left.
   if (may_have_soft_state && store_.find(attempt.id()) != nullptr) soft_.forget(attempt.id());
 }

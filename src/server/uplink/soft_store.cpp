@@ -187,8 +187,10 @@ bool SoftStore::on_progress(const protocol::SoftChunk& chunk, const phy::Pusch& 
   if (block == nullptr) return true;
   PartialDecoding& coming = block->coming;
   if (chunk.offset == 0) {
-    coming = {context_.arena.buffer(size + protocol::kBlockCheckBytes), pusch,
-              chunk.width == protocol::SoftChunk::kUnkeptProgress};
+    coming = {.bytes = context_.arena.buffer(size + protocol::kBlockCheckBytes),
+              .of = pusch,
+              .is_unkept = chunk.width == protocol::SoftChunk::kUnkeptProgress,
+              .is_of_parts = true};
     block->come = 0;
     recount(*block);
   }

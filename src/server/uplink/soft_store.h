@@ -28,6 +28,7 @@ struct PartialDecoding {
   phy::Pusch of;           ///< the attempt that left it
   bool is_unkept = false;  ///< it rests on attempts that the site has dropped
   bool is_whole = false;   ///< all have passed, and it starts with the block
+  bool is_of_parts = false;
 
   bool is_for(const phy::Pusch& pusch) const {
     return bytes && !nr::find_retransmission_fault(of.pdu, pusch.pdu);
@@ -65,6 +66,10 @@ class SoftStore {
   PartialDecoding take_progress(const protocol::CopyId& id, const phy::Pusch& pusch);
   /// The same for a whole block, which stays.
   PartialDecoding find_whole(const protocol::CopyId& id, const phy::Pusch& pusch);
+  bool has_parts(const protocol::CopyId& id) {
+    const Block* block = find(id);
+    return block != nullptr && block->progress.is_of_parts;
+  }
   /// A plan names the block, whether or not it is granted.
   void keep_alive(const protocol::CopyId& id);
   void forget(const protocol::CopyId& id);

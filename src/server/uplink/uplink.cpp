@@ -198,7 +198,9 @@ bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry&
     attempt.run = slot.run;
     attempt.origin = origin;
     admission_.measure(attempt);
-    if (pusch.transmission == 0 && (entry.waited > 0 || attempt.is_cut())) soft_.keep_alive(attempt.id());
+    attempt.has_parts = soft_.has_parts(attempt.id());
+    if (pusch.transmission == 0 && (entry.waited > 0 || attempt.is_in_parts()))
+      soft_.keep_alive(attempt.id());
     if (pusch.transmission > 0 && !soft_.prepare(attempt.id(), pusch, slot.partner))
       Sites::on_missing_soft_state(*slot.site);
   }

@@ -26,12 +26,15 @@ struct Attempt {
   bool passed = false;
   bool kept = false;
   bool in_flight = false;
+  bool has_parts = false;              ///< earlier attempts have passed some, here or at the partner
   Slot kept_from = slot_at(kLongAgo);  ///< its site has dropped the block's attempts from before
 
   protocol::CopyId id() const { return {run, entry.block.user, entry.block.seq}; }
   /// Otherwise the site has all of the block's attempts, or the block itself.
   bool has_unkept() const { return kept_from != slot_at(kLongAgo); }
   bool is_cut() const { return code_blocks < pusch.code_blocks(); }
+  /// A block that was begun in parts goes on from them, even where there is time for all of it.
+  bool is_in_parts() const { return has_parts || is_cut(); }
 };
 
 /// One site's uplink slot, from its plan to its deadline. Its pair stays the one that the plan named.
