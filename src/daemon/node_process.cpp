@@ -21,6 +21,7 @@
 #include "live/shared_runtime.h"
 #include "phy/link_curve.h"
 #include "protocol/fingerprint.h"
+#include "protocol/timing.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -162,7 +163,9 @@ bool NodeProcess::run() {
   // The first look-up builds the tables, which would make the first slot late.
   phy::waterfall(phy::make_pusch({}, 0, 0, {.rb_size = 1}));
   const live::Environment process = environment();
-  const live::ServerCores cores{deployment_.settings.cores_per_server, [this] { return role_.make_phy(); }};
+  const protocol::Timing timing(deployment_.settings);
+  const live::ServerCores cores{deployment_.settings.cores_per_server, [this] { return role_.make_phy(); },
+                                timing.last_result - timing.samples_due};
   make_and_run([&] {
     return options_.node.kind() == NodeKind::kServer
                ? make_runtime<live::ServerRuntime>(process, setups().front(), cores)

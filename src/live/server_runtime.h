@@ -17,6 +17,7 @@ struct ServerCores {
   int count = 1;
   /// Called once for each core.
   std::function<std::unique_ptr<phy::Phy>()> make_phy;
+  Nanos window = kNever;  ///< as in node::Scheduler::Shape
 };
 
 /// Runs one server on its cores: a thread for each, which does what node::Scheduler says. The server has a

@@ -28,6 +28,9 @@ constexpr int kLooksWhenBusy = 3;
 // are not. Longer intervals make more slots late after a crash.
 constexpr Nanos kIntervalPerLength = 4;
 constexpr Nanos kLongestInterval = micros(100);
+// A block waits for three rounds: with its samples, with its result, and with its copy. They must leave two
+// fifths of a short window for decoding.
+constexpr Nanos kIntervalsInWindow = 5;
 constexpr Nanos kRoundsAveraged = 8;
 
 }  // namespace
@@ -173,7 +176,8 @@ void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_ba
   const Nanos started = ended.started.load(kRelaxed);
   if (is_shard(part)) cores_[core].rests_until = now + std::min(now - started, kLongestRest);
   ended.length += (std::min(now - started, kLongestInterval) - ended.length) / kRoundsAveraged;
-  const Nanos interval = std::clamp(kIntervalPerLength * ended.length, kShortestInterval, kLongestInterval);
+  const Nanos longest = std::clamp(shape_.window / kIntervalsInWindow, kRoundInterval, kLongestInterval);
+  const Nanos interval = std::clamp(kIntervalPerLength * ended.length, kShortestInterval, longest);
   ended.interval.store(interval, kRelaxed);
   ended.has_long_rounds.store(ended.length > kLongRound, kRelaxed);
   const Nanos soonest = started + (is_shard(part) ? interval : kHeartbeatPatience);

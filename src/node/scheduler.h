@@ -41,6 +41,7 @@ class Scheduler {
     bool has_heartbeats = true;
     /// All parts are at home on core 0. That is for threads that sleep, where each hand-over is a wake-up.
     bool one_home = false;
+    Nanos window = kNever;  ///< from a slot's last sample to its last useful result
   };
   /// A round of the part, a step of one of its jobs, or a read of its queue.
   struct Work {

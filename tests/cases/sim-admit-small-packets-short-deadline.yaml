@@ -1,5 +1,4 @@
 # Cells of four antennas at half load, in small packets, with the shortest deadline.
-# open bug: T18
 # seeds: 19 to 21
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time

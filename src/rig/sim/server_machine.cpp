@@ -6,6 +6,7 @@
 
 #include "phy/breaks.h"
 #include "protocol/refusal_counters.h"
+#include "protocol/timing.h"
 
 namespace ranpool::rig::sim {
 namespace {
@@ -46,7 +47,11 @@ void ServerMachine::start() {
   for (int index = 0; index <= settings.shards; ++index) parts_.emplace_back(*this, index);
   round_alarm_ = kNever;
   Machine::start();
-  scheduler_.emplace(Scheduler::Shape{settings.cores_per_server, settings.shards, node().lanes()});
+  const protocol::Timing timing(settings);
+  scheduler_.emplace(Scheduler::Shape{.cores = settings.cores_per_server,
+                                      .shards = settings.shards,
+                                      .lanes = node().lanes(),
+                                      .window = timing.last_result - timing.samples_due});
 }
 
 void ServerMachine::pause() {
