@@ -1,7 +1,6 @@
 #include "cores/cores.h"
 
 #include <algorithm>
-#include <cstdio>
 #include <tuple>
 
 namespace ranpool::cores {
@@ -19,6 +18,7 @@ constexpr double kPacketsShare = 0.45;
 constexpr double kPacketsQueue = 0.2;
 // A slow host keeps no more of its time for a downlink that may not come, or it would grant nothing.
 constexpr double kMostForReceiving = 0.125;
+constexpr double kMostOfShard = 0.3;
 // A takeover lasts until the lost partner's sites have moved.
 constexpr int kTakeoverSlots = 8;
 // A block that is owed and has been refused for this many slots no longer waits for the margin.
@@ -63,10 +63,15 @@ void Cores::tick(Nanos now, Slot present, const Measurements& measured, Nanos la
                    {0, burst, burst, part(kSlotTime, kPacketsQueue)}, meter_.behind());
   const auto lanes = static_cast<int>(lanes_.size());
   unsold_ = part(window.early + window.usual, meter_.unsold_rate()) / lanes;
-  const double receiving = std::min(meter_.packet_price() * real(most_received_),
-                                    kMostForReceiving * meter_.host_rate() * kSlotTime);
+  for (Slot slot = 0; slot < std::ssize(most_received_); ++slot) {
+    const double most = meter_.packet_price() * real(most_received_[slot]);
+    for (Ledger& lane : lanes_)
+      lane.keep_for_receiving(slot,
+                              std::min(most, kMostForReceiving * meter_.host_rate() * kSlotTime) / lanes);
+    packets_.keep_for_receiving(
+        slot, std::min(most / host_.shards, kMostOfShard * meter_.shard_rate() * kSlotTime));
+  }
   for (int lane = 0; lane < lanes; ++lane) {
-    lanes_[lane].keep_for_receiving(receiving / lanes);
     // The sum starts from what is really left undone, so that errors of estimate do not add up.
     Nanos unfinished = meter_.behind() / lanes - jobs_[lane][present].ended.get(present);
     for (Slot slot = present - host_.window / kSlotTime; slot < present; ++slot)
@@ -151,6 +156,13 @@ bool Cores::has_starved(const Cost& cost, const Claim& claim) const {
   if (has_shard && is_short && !lane.has_granted()) return true;
   const bool has_time = has_shard && lane.free() > 0 && lane.fits_without_margin(cost.all());
   return !lane.has_queue() && (claim.owed_for == UINT8_MAX || has_time);
+}
+
+// An owner leaves a partner half of its time at most. Nothing bounds the sum of several owners, whose packets
+// meet in one shard, and whose jobs come together if they share a failure domain.
+bool Cores::is_overdrawn(const Claim& claim) const {
+  return packets_.is_overdrawn() ||
+         (claim.partner.owners > 1 && lanes_[claim.lane].is_overdrawn(claim.partner));
 }
 
 bool Cores::grant_uplink(const Cost& cost, const Claim& claim) {

@@ -13,6 +13,7 @@ struct Host {
   Nanos silence = 0;       ///< after which a partner takes over
   Rhythm rhythm = {1};
   int readers = 1;  ///< how many cores may read one shard's queue at once
+  int shards = 1;
 };
 
 /// An uplink block or a carrier's downlink slot, or several, in the cost tables' nanoseconds.
@@ -56,13 +57,15 @@ class Cores {
   void expect(Slot slot, const Cost& more, const Claim& claim);
   void doubt(Slot slot, const Cost& more, int lane);
   void on_received(Slot slot, Nanos work);
-  /// The most of that in a slot, for the whole host.
-  void set_most_received(Nanos work) { most_received_ = work; }
+  /// The most of that in each slot of the rhythm, for the whole host.
+  void set_most_received(std::vector<Nanos> work) { most_received_ = std::move(work); }
 
-  /// The uplink slot that the next two calls are about.
+  /// The uplink slot that the next three calls are about.
   void look_at(Slot slot);
   /// Whether the shard could handle its packets, whichever server decodes it.
   bool fits_packets(const Cost& cost, const Claim& claim) const;
+  /// Whether partners have granted more than the shard could bear, or the host after this one's crash.
+  bool is_overdrawn(const Claim& claim) const;
   /// Books the work if it would end in time.
   bool grant_uplink(const Cost& cost, const Claim& claim);
 
@@ -96,7 +99,7 @@ class Cores {
   Accounts packet_accounts_;
   Ledger packets_;
   SlotRing<SlotCounter> spared_;
-  Nanos most_received_ = 0;
+  std::vector<Nanos> most_received_;
   Nanos unsold_ = 0;        ///< the work that a lane could do in a window beyond what is handed out
   Slot slot_ = 0;           ///< of `look_at`
   int lost_ = -1;           ///< the partner that is being taken over

@@ -60,22 +60,33 @@ Nanos Ledger::arrived(Slot present) const {
          page(last).received.get(last);
 }
 
+// The downlink of a later slot is not granted yet, and gives way to a surge's packets.
+Ledger::Downlink Ledger::downlink_in(Slot slot) const {
+  const Phase& usually = phase(slot);
+  const bool has_come = slot <= present_ + 1;
+  const double received = std::max(usually.received, has_come ? real(page(slot).received.get(slot)) : 0);
+  const double encoded = std::max(usually.downlink, has_come ? real(page(slot).downlink.get(slot)) : 0);
+  const double surge = std::max(usually.most_received - received, 0.0);
+  return {received, encoded, {has_come ? surge : std::max(surge - encoded, 0.0), surge}};
+}
+
 // After a crash, downlink that is not granted yet gives way.
 Ledger::Both Ledger::supply(Slot slot, Nanos time) const {
   Both left{rate_.usual * real(time), rate_.crash * real(time)};
   for (Slot at = slot; (at - slot) * kSlotTime < time; ++at) {
     const double part = part_within(at - slot, time);
-    const Phase& usually = phase(at);
-    double received = std::max(usually.received, kept_for_receiving_);
-    double downlink = usually.downlink;
-    if (at <= present_ + 1) {
-      received = std::max(received, real(page(at).received.get(at)));
-      downlink = std::max(downlink, real(page(at).downlink.get(at)));
-    }
-    left.usual -= part * (received + downlink);
-    left.crash -= part * (received + (at == present_ || is_taking_over_ ? downlink : 0));
+    const auto [received, encoded, surge] = downlink_in(at);
+    left.usual -= part * (received + surge.usual + encoded);
+    left.crash -= part * (received + surge.crash + (at == present_ || is_taking_over_ ? encoded : 0));
   }
   return left;
+}
+
+double Ledger::seldom_used(Slot slot, Nanos time) const {
+  double work = 0;
+  for (Slot at = slot; (at - slot) * kSlotTime < time; ++at)
+    work += part_within(at - slot, time) * downlink_in(at).surge.usual;
+  return work;
 }
 
 // A site spreads its samples evenly, so its work is never more than one block behind an even flow. Uplink
@@ -134,7 +145,7 @@ Ledger::Demand Ledger::demand(Slot slot, Nanos more, Nanos ours) const {
 // turn.
 Ledger::Load Ledger::left_by(Slot slot) const {
   const double backlog = real(accounts_.backlog.load(std::memory_order_relaxed));
-  Load left{backlog, backlog, backlog};
+  Load left{backlog, backlog, backlog, backlog};
   for (Slot at = present_; at < std::min(slot, present_ + accounts_.pages.size()); ++at) {
     const Load more = demand(at).work;
     const Both done = supply(at, kSlotTime);
@@ -143,7 +154,8 @@ Ledger::Load Ledger::left_by(Slot slot) const {
     const double least = -std::max(done.usual - kCrowding * before, 0.0) * real(window_.early) / kSlotTime;
     left = {std::max(left.usual + more.usual - done.usual, least),
             std::max(left.crash + more.crash - done.crash, least),
-            std::max(left.handed + more.handed - done.crash, least)};
+            std::max(left.handed + more.handed - done.crash, least),
+            std::max(left.likely + more.usual - done.usual - seldom_used(at, kSlotTime), least)};
   }
   return left;
 }
@@ -155,7 +167,7 @@ void Ledger::look_at(Slot slot) {
   const Both less = limit(slot_, kSlotTime);
   per_packet_ = {(limit_.usual - less.usual) / kSlotTime, (limit_.crash - less.crash) / kSlotTime};
   const Nanos time = std::min(phase(slot_).until_next, window_.whole + window_.early);
-  free_ = supply(slot_, time).usual - std::max(left_.usual, 0.0);
+  free_ = supply(slot_, time).usual + seldom_used(slot_, time) - std::max(left_.likely, 0.0);
 }
 
 bool Ledger::has_granted() const {
@@ -184,6 +196,14 @@ Nanos Ledger::most_before(const Block& block) const {
   const double kept = (1 - block.tokens) * std::max(usual - free_, 0.0);
   return static_cast<Nanos>(with.excused + std::min(std::min(usual - redo, crash) - real(block.work),
                                                     std::min(usual, crash) - kept - 1));
+}
+
+bool Ledger::is_overdrawn(const Partner& lost) const {
+  const Demand its = demand(slot_);
+  const Both most = limit(slot_, its.packets);
+  const double work = its.work.usual - done_in_stretch(slot_, its.work.usual);
+  if (lost.server < 0) return left_.usual + work > most.usual;
+  return left_.crash + work + real(accounts_.exchanges[lost.domain][slot_].theirs.get(slot_)) > most.crash;
 }
 
 void Ledger::note(const Block& block) {
@@ -266,9 +286,8 @@ double Ledger::slack_before(Slot slot) const {
 Nanos Ledger::slack() const {
   const Both slack = slack_from(present_);
   // Work that is here comes before a downlink that may never be.
-  const double unused =
-      std::max(kept_for_receiving_ - phase(present_).received, 0.0) * real(window_.whole) / kSlotTime;
-  return static_cast<Nanos>(std::min(slack.usual + lent(), slack.crash) + unused);
+  return static_cast<Nanos>(std::min(slack.usual + lent(), slack.crash) +
+                            seldom_used(present_, window_.whole));
 }
 
 double Ledger::lent() const { return kLent * rate_.usual * real(window_.whole - window_.usual); }

@@ -54,8 +54,8 @@ class Ledger {
   /// nanosecond. This shard is `backlog` behind the books, or ahead if that is negative.
   void advance(Slot present, Both rate, Window window, Nanos backlog);
   /// A surge of the downlink is received before anything can refuse it, and after the uplink beside it has
-  /// been granted. So each slot keeps this much for it.
-  void keep_for_receiving(double work) { kept_for_receiving_ = work; }
+  /// been granted. So this slot of the rhythm keeps this much for it.
+  void keep_for_receiving(Slot slot, double work) { phases_[phase_of(slot)].most_received = work; }
   /// Whether a partner has just been lost, so that the margin is real work.
   void set_taking_over(bool is) { is_taking_over_ = is; }
 
@@ -74,7 +74,10 @@ class Ledger {
   bool fits_without_margin(Nanos work) const {
     return page(slot_).redo.get(slot_) == 0 || demand(slot_, work).work.usual <= limit_.usual - left_.usual;
   }
-  bool has_queue() const { return left_.usual > 0; }
+  /// Whether partners' grants have made the slot fail the test: with no fault, or if this one's domain is
+  /// lost.
+  bool is_overdrawn(const Partner& lost = {}) const;
+  bool has_queue() const { return left_.likely > 0; }
   /// The queue has kept a starved block out, so it must drain before that block comes again.
   void note_starved() { accounts_.starved_in.store(slot_, std::memory_order_relaxed); }
   bool must_drain() const {
@@ -113,7 +116,7 @@ class Ledger {
   /// What could be added now, with every booked slot still passing the test.
   Nanos slack() const;
   /// Whether some of the present slot is wanted by nobody.
-  bool has_spare_time() const { return left_by(present_ + 1).usual <= 0 && slack() > 0; }
+  bool has_spare_time() const { return left_by(present_ + 1).likely <= 0 && slack() > 0; }
   /// Whether every booked slot would end in time, were it not for what is kept for a slot's downlink.
   bool could_start_downlink() const {
     return slack_from(present_).usual + phase(present_).downlink + lent() > 0;
@@ -131,6 +134,7 @@ class Ledger {
     double packets = 0;
     double downlink = 0;
     double received = 0;
+    double most_received = 0;
   };
 
   /// Work with no fault, if the partner with the most were lost now, and for a partner if this host were.
@@ -139,8 +143,16 @@ class Ledger {
     double usual = 0;
     double crash = 0;
     double handed = 0;
+    double likely = 0;  ///< of what is left undone: `usual`, if the downlink does not surge
 
     double worse_with(const Load& more) const { return std::max(crash + more.crash, handed + more.handed); }
+  };
+
+  /// What the downlink takes of one slot.
+  struct Downlink {
+    double received = 0;
+    double encoded = 0;
+    Both surge;  ///< what more it could take
   };
 
   struct Demand {
@@ -155,8 +167,11 @@ class Ledger {
   }
   const Phase& phase(Slot slot) const { return phases_[phase_of(slot)]; }
   Accounts::Page& page(Slot slot) const { return accounts_.pages[slot]; }
+  Downlink downlink_in(Slot slot) const;
   /// What the downlink leaves of the cores, in this time from the slot's last sample.
   Both supply(Slot slot, Nanos time) const;
+  /// What that keeps for a surge of the downlink. It is a margin for deadlines, and so makes no queue.
+  double seldom_used(Slot slot, Nanos time) const;
   /// How much more of a slot's `work` is done before its last sample, because its samples are stretched.
   double done_in_stretch(Slot slot, double work) const;
   /// The most uplink work that passes the test in a slot with these packets, what is left to it included.
@@ -183,7 +198,6 @@ class Ledger {
   Window window_;
   Both rate_{1, 1};
   Nanos largest_block_ = 0;
-  double kept_for_receiving_ = 0;
   bool is_taking_over_ = false;
   Slot present_ = slot_at(kLongAgo);
 

@@ -5,7 +5,7 @@
 /// How nodes that grant nothing, but bear what is granted, bound it at the site.
 namespace ranpool::protocol {
 
-/// A Refusal's index, from the standby: its port has no room for the slot's samples, whoever granted them.
+/// A Refusal's index, from the standby: it has no room for the slot's samples, whoever granted them.
 inline constexpr std::uint16_t kWholePlan = UINT16_MAX;
 
 /// Upper node, while its thread cannot take all that its sites would send: this site's part.

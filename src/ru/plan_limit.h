@@ -28,7 +28,7 @@ class PlanLimit {
   };
 
   PlanLimit(const protocol::Settings& settings, int site)
-      : most_headroom_(std::max(kFlood * settings.servers / settings.sites, kLeastBurst)),
+      : most_headroom_(std::max(kFlood * settings.servers / settings.sites, least_burst(settings))),
         short_plan_(std::min({kFlood * settings.servers / settings.sites, kLeastBurst, link_room(settings)})),
         headroom_(most_headroom_) {
     set_carriers(settings, site);
@@ -47,21 +47,27 @@ class PlanLimit {
 
   /// How a plan fared. A grant that came too late to use counts as turning its block away; silence does not.
   void on_answer(Tally granted, Tally turned_away) {
+    const bool is_back = plans_after_silence_ > 0 && turned_away.blocks == 0 && granted.blocks > 0;
+    plans_after_silence_ = std::max(plans_after_silence_ - 1, 0);
     // An odd refusal in a long plan is no overload.
     if (turned_away.blocks > granted.blocks / 8) {
       headroom_ = std::clamp<std::size_t>(headroom_ - (headroom_ + 7) / 8, 1, kLeastBurst);
       granted_ = std::max(granted.blocks, granted_ / 2);
     } else {
-      headroom_ = std::min(headroom_ + 1 + headroom_ / 8, most_headroom_);
+      headroom_ = std::min(headroom_ + 1 + headroom_ / (is_back ? 1 : 8), most_headroom_);
       granted_ = std::max(granted.blocks, granted_ - granted_ / 8);
     }
     // A burst that is refused once or twice leaves the credit above what the site usually sends.
     prbs_ += turned_away.antenna_prbs > granted.antenna_prbs / 8
                  ? (granted.antenna_prbs + least_prbs_ - prbs_) / 4
-                 : prbs_ / 4 + least_prbs_;
+                 : prbs_ / (is_back ? 1 : 4) + least_prbs_;
     prbs_ = std::min(prbs_, all_prbs_);
     refused_ += turned_away.blocks > 0 ? turned_away.antenna_prbs : -(refused_ + 7) / 8;
   }
+
+  /// A plan had no answer in time. The refusals that follow a stall or a dip of the link are no overload, so
+  /// for a while each plan that is all granted doubles the credit.
+  void on_silence() { plans_after_silence_ = kPlansOfAnOutage; }
 
   /// A MAC fills its credit, so a site that is granted nothing must not have a whole short plan.
   fapi::Credit credit() const {
@@ -115,6 +121,7 @@ class PlanLimit {
   static constexpr int kLeastBurst = 16;
   /// Samples that were granted before a pair died are lost for this long, and that is no congestion.
   static constexpr int kSlotsOfACrash = 8;
+  static constexpr int kPlansOfAnOutage = 24;
 
   /// The credit always has room for this many more than were granted.
   static constexpr int kLeastPrbs = 32;
@@ -123,6 +130,11 @@ class PlanLimit {
   static constexpr int kIdleSlots = 80;
 
   std::size_t limit() const { return std::min(granted_ + granted_ / 4 + headroom_, most_); }
+
+  /// All sites may burst at once, and two servers read each entry. So the shards bound it.
+  static int least_burst(const protocol::Settings& settings) {
+    return std::clamp(kFlood / 2 * settings.servers * settings.shards / settings.sites, 1, kLeastBurst);
+  }
 
   /// The entries that take a quarter of what a site's share of the link leaves. Plans that booked all of it
   /// would never be granted, and so never get shorter.
@@ -144,6 +156,7 @@ class PlanLimit {
   int refused_ = 0;      ///< lately
   int slots_lost_ = 0;   ///< in a row
   int empty_plans_ = 0;  ///< the same
+  int plans_after_silence_ = 0;
   std::vector<std::uint16_t> chosen_;
 };
 

@@ -164,13 +164,12 @@ bool Uplink::on_pace(const node::Datagram& datagram, const protocol::Pace& pace)
 bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal) {
   OpenSlot* open = find(slot);
   if (open == nullptr || datagram.arrived > context_.settings.deadline_of(slot)) return true;
+  if (!is_valid(refusal.cause)) return false;
   if (refusal.index == protocol::kWholePlan && datagram.envelope.from == open->pair.standby) {
-    refuse_for_standby(*open, datagram.arrived);
+    refuse_for_standby(*open, refusal.cause, datagram.arrived);
     return true;
   }
-  if (refusal.index >= open->attempts.size() || !open->pair.has(datagram.envelope.from) ||
-      !is_valid(refusal.cause))
-    return false;
+  if (refusal.index >= open->attempts.size() || !open->pair.has(datagram.envelope.from)) return false;
   Attempt& attempt = open->attempts[refusal.index];
   if (attempt.is_answered()) return true;
   open->turned_away.add(attempt.block);
@@ -189,7 +188,7 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
 }
 
 // Samples that have begun to leave go on, since half a block would be lost work.
-void Uplink::refuse_for_standby(OpenSlot& open, Nanos when) {
+void Uplink::refuse_for_standby(OpenSlot& open, protocol::Refusal::Cause cause, Nanos when) {
   if (context_.now >= slot_end(open.slot) || open.early.bytes_done() + open.stream.bytes_done() > 0) return;
   open.early = {};
   open.stream = {};
@@ -202,13 +201,14 @@ void Uplink::refuse_for_standby(OpenSlot& open, Nanos when) {
     attempt.samples = {};
     attempt.outcome.server = open.pair.standby;
     open.turned_away.add(attempt.block);
-    context_.count(node::Counter::refused_for_port);
+    context_.count(counters_of(cause).at_site);
     end(attempt, End::kRefused, when);
   }
 }
 
 // They stay undecided for the plan's limit, which an answer that comes too late must still lower.
 void Uplink::refuse_unanswered(OpenSlot& open) {
+  limit_.on_silence();
   for (Attempt& attempt : open.attempts) {
     if (attempt.ended || attempt.is_answered()) continue;
     attempt.outcome.is_unanswered = true;

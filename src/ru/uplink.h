@@ -92,7 +92,7 @@ class Uplink {
   void take_ack(OpenSlot& open, Attempt& attempt, const Ack& ack);
   void end(Attempt& attempt, history::End how, Nanos when);
   void refuse_unanswered(OpenSlot& open);
-  void refuse_for_standby(OpenSlot& open, Nanos when);
+  void refuse_for_standby(OpenSlot& open, protocol::Refusal::Cause cause, Nanos when);
   void tell_limit(OpenSlot& open);
   void close(OpenSlot& open);
 

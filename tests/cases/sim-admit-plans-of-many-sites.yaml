@@ -1,5 +1,4 @@
 # 42 sites to a core surge at once, and their plans alone put the shards behind (after search seed 7301915).
-# open bug: T2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 seed: 7301915

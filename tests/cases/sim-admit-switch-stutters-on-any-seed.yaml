@@ -1,7 +1,7 @@
 # sim-admit-switch-stutters on ten seeds. A stall must not be taken for a slow link.
 # seeds: 1 to 10
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
-# expect: uplink.refused_prb_share <= 0.09
+# expect: uplink.refused_prb_share <= 0.07
 duration_s: 0.3
 sites: 24
 pool: {servers: 4, cores_per_server: 3}

@@ -1,7 +1,7 @@
 # Busy hour at 8 carriers a core, with a crash. The cores are under half busy.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.on_time_share >= 0.999
-# expect: uplink.refused_prb_share <= 0.03
+# expect: uplink.refused_prb_share <= 0.01
 # expect: downlink.blank_share <= 0.005
 seed: 4101
 duration_s: 0.1

@@ -1,5 +1,4 @@
 # As sim-server-dealer-dies-in-sparse-pool, on a link that still has many times the load.
-# open bug: T1201
 # seeds: 1 to 16
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.refused_for.link == 0

@@ -1,6 +1,6 @@
 """An answer of `size` holds through the moment of a crash in a quiet hour (P132)."""
 
-from harness import FaultTest, open_bug
+from harness import FaultTest
 from harness.tools import simulate, write
 
 CELLS = """site,duplex,scs_khz,bandwidth_mhz,antennas,ul_layers,dl_layers,fibre_km,ul_prb_util,dl_prb_util
@@ -20,7 +20,6 @@ events: [{at_s: 0.1, do: kill, node: busiest}]
 
 
 class SizeCrash(FaultTest):
-    @open_bug("V1357")
     def test_sized_link_carries_a_quiet_hour_through_a_crash(self) -> None:
         write("cells.csv", CELLS)
         self.assertEqual(simulate(write("net.yaml", ANSWER))["not_held_because"], [])

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "protocol/timing.h"
-#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -126,19 +125,11 @@ TEST_F(OneHost, SoIsOneThatWouldCrossTooLateToBeDecoded) {
   EXPECT_EQ(last_cause, Cause::kSiteLink);
 }
 
-TEST_F(OneHost, ASurgeHasTheTimeThatNoDownlinkUses) {
-  start();
-  const std::vector<Asked> asked(40, {0, micros(50)});
-  for (int slot = 0; slot < 400; ++slot) play(asked);
-  const test::OpenBug open_bug("T1153");
-  EXPECT_GE(granted(asked), 17);
-}
-
 TEST_F(OneHost, ABystandersBurstGoesBeforeASurge) {
   start();
   std::vector<Asked> asked(40, {0, micros(50)});
   for (int slot = 0; slot < 400; ++slot) play(asked);
-  EXPECT_GE(granted(asked), 15) << "the surge has the cores while nobody else wants them";
+  EXPECT_GE(granted(asked), 17) << "the surge has the cores while nobody else wants them";
   asked.push_back({1, micros(600)});
   for (int slot = 0; slot < 8; ++slot) EXPECT_EQ(play(asked).back(), Answer::kGranted) << slot;
 }

@@ -53,6 +53,8 @@ class AdmissionPolicy {
   /// Whether the host's port would make the slot late, unless a site is refused these bytes that a partner
   /// granted.
   virtual bool overfills_port(Slot /*slot*/, std::int64_t /*bytes*/, std::int64_t /*claim*/) { return false; }
+  /// The same of its cores, which get the site's packets, and its decoding if the partner is lost.
+  virtual bool overdraws_cores(const SiteSlot& /*place*/, std::int64_t /*claim*/) { return false; }
   /// Of the sites that partners have granted, on any shard, the one with the highest claim is spared.
   virtual void claim_port(Slot /*slot*/, std::int64_t /*claim*/) {}
   /// Whether this host's own sites have been served.

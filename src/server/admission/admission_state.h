@@ -28,7 +28,7 @@ struct SlotAdmission {
   bool in_hand = false;        ///< this server or its partner is answering it
   bool told = false;           ///< by the partner
   bool has_news = false;       ///< for the partner
-  bool is_barred = false;      ///< this standby has refused all of it, for its port
+  bool is_barred = false;      ///< this standby has refused all of it
   bool refusals_wait = false;
 };
 

@@ -32,8 +32,8 @@ std::int64_t LinkArbiter::left_for(const Request& request) const {
 
 bool LinkArbiter::try_take(const Request& request) {
   const Slot slot = request.place.slot;
-  return pages_[slot].left.try_add(slot, -request.bytes, request.bytes + kept_from(request),
-                                   SlotCounter::kMost);
+  return request.is_paid || pages_[slot].left.try_add(slot, -request.bytes,
+                                                      request.bytes + kept_from(request), SlotCounter::kMost);
 }
 
 double LinkArbiter::use(Slot slot) const {

@@ -35,7 +35,7 @@ class LinkArbiter {
   std::int64_t left_for(const Request& request) const;
   bool try_take(const Request& request);
   void give_back(const Request& request) {
-    pages_[request.place.slot].left.add(request.place.slot, request.bytes);
+    pages_[request.place.slot].left.add(request.place.slot, request.unpaid_bytes());
   }
 
   /// How full the link is. The dealer gives each host an equal part of what nobody wants.

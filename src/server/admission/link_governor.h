@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/settings.h"
+#include "protocol/timing.h"
 #include "server/admission/admission_constants.h"
 
 namespace ranpool::server {
@@ -16,6 +16,7 @@ class LinkGovernor {
   explicit LinkGovernor(const protocol::Settings& settings)
       : stated_(settings.link_gbps / 8 * kSlotTime),
         least_share_(kDrainShare * kLeastGbps / std::max(settings.link_gbps, 1.0)),
+        probe_(probe_within(protocol::Timing(settings))),
         fibre_(2 * settings.fibre_delay),
         harmless_(kShortQueue + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
         empty_trip_(fibre_ + kShortQueue) {}
@@ -29,13 +30,16 @@ class LinkGovernor {
     if (queue_ > 0 && calm_ > kFeedbackSlots) spell_ = {};
     calm_ = queue_ > 0 ? 0 : calm_ + 1;
     const double carried = delivered / stated_;
+    flowing_ = carried > 0 ? flowing_ + 1 : 0;
     // The first news is of the link as it was before.
-    if (spell_.slots > 0) spell_.most_carried = std::max(spell_.most_carried, carried);
+    if (spell_.slots > 0) spell_.note(carried);
+    spell_.was_long |= queue_ > kSlotTime;
     // After a stall or a dip the link soon delivers far more than it did behind the queue. A slow one never
     // does.
     if (carried > 2 * carried_when_full_) share_ = std::clamp(kTrust * carried, share_, kLinkUse);
+    is_probing_ = queue_ == 0 && is_short && std::exchange(may_probe_, false);
     if (queue_ == 0) {
-      is_slow_ &= carried <= kRecovered * carried_when_full_;
+      is_slow_ &= !was_full_ || carried <= kRecovered * carried_when_full_;
       // A lull says nothing of a link that has been found slow.
       if (is_slow_ && !is_short) return false;
       const double gain = 1 + kRegain * std::max(++regained_ / kCalmSlots, 1.0);
@@ -44,13 +48,9 @@ class LinkGovernor {
     }
     regained_ = 0;
     if (++spell_.slots <= kFeedbackSlots || queue_ < before - 2 * kSlotTime) return false;
-    // A link that delivers nothing has stalled, which says nothing of its rate.
-    if (carried == 0) return false;
-    if (queue_ > kSlotTime) {
-      carried_when_full_ = spell_.most_carried;
-      while_slow_ = std::max(kMostOverdrawn * carried_when_full_, least_share_);
-      is_slow_ = true;
-    }
+    // A link that delivers nothing, or only by fits, has stalled, which says nothing of its rate.
+    if (flowing_ < kFeedbackSlots) return false;
+    if (spell_.was_long) find_slow();
     // By steps that grow with the queue, since one on the downlink alone leaves the uplink short of the rate.
     const double step = kStep * std::min(static_cast<double>(queue_) / kSlotTime, 1.0);
     const double learnt = std::max({kDrainShare * spell_.most_carried, share_ * (1 - step), least_share_});
@@ -60,7 +60,9 @@ class LinkGovernor {
   /// Whether it wants to know what the link delivers.
   bool is_measuring() const { return calm_ <= kFeedbackSlots || share_ < kLinkUse; }
   /// One slot of the whole link.
-  double bytes_per_slot() const { return (is_slow_ ? std::min(share_, while_slow_) : share_) * stated_; }
+  double bytes_per_slot() const {
+    return (is_slow_ ? std::min(share_, while_slow_ * (is_probing_ ? probe_ : 1)) : share_) * stated_;
+  }
   /// The part of that which may be granted now, given this slot's quickest trip so far. Behind a queue of a
   /// slot, all would be late.
   double open_share(Nanos trip = kNever) const {
@@ -82,10 +84,6 @@ class LinkGovernor {
   static constexpr double kTrust = 6;
   /// A link that delivers this many times what it did behind a queue has recovered.
   static constexpr double kRecovered = 1.15;
-  /// Until then it is granted at most this many times that, since a queue can drain before the steps have
-  /// found the rate. It is enough to show a recovery, and queues about a slot before its own queue is heard
-  /// of.
-  static constexpr double kMostOverdrawn = 4.0 / 3;
   /// A rate that has risen and met no queue for this long was learnt from a link that has since recovered.
   static constexpr double kCalmSlots = 16;
   static constexpr auto kCreep = static_cast<Nanos>(kShortQueue / kMachineSlots);
@@ -95,9 +93,31 @@ class LinkGovernor {
   /// One queue, from its start until it has been gone for long enough to hear how it drained.
   struct Spell {
     double most_carried = 0;
+    Slot slots_at_most = 0;  ///< that delivered about that much
     Slot slots = 0;
+    bool was_long = false;  ///< over a slot
+
+    void note(double carried) {
+      if (carried > kRecovered * most_carried) slots_at_most = 0;
+      most_carried = std::max(most_carried, carried);
+      slots_at_most += kRecovered * carried > most_carried ? 1 : 0;
+    }
   };
 
+  /// A slow link is granted what it delivered, since a queue can drain before the steps have found the rate.
+  /// One slot has this many times that, to show a recovery. If there is none, it queues for half of its time.
+  static double probe_within(const protocol::Timing& timing) {
+    return 1 + static_cast<double>(timing.last_result - timing.samples_due) / 2 / kSlotTime;
+  }
+  void find_slow() {
+    // A later queue may be the downlink's, behind which the uplink delivers only what it was granted.
+    if (!is_slow_ || spell_.most_carried >= carried_when_full_) {
+      carried_when_full_ = spell_.most_carried;
+      was_full_ = spell_.slots_at_most >= kFeedbackSlots;
+    }
+    while_slow_ = std::max(spell_.most_carried, least_share_);
+    may_probe_ |= !std::exchange(is_slow_, true);
+  }
   void measure_queue(Nanos trip) {
     if (trip == kNever) {
       queue_ -= std::min(queue_, kSlotTime / 2);
@@ -116,6 +136,7 @@ class LinkGovernor {
 
   double stated_;
   double least_share_;
+  double probe_;
   Nanos fibre_;
   Nanos harmless_;
   Nanos empty_trip_;
@@ -123,10 +144,14 @@ class LinkGovernor {
   double jitter_ = 0;
   Nanos queue_ = 0;
   Slot calm_ = kFeedbackSlots + 1;  ///< since there was last a queue
+  Slot flowing_ = 0;                ///< since the link last delivered nothing
+  bool may_probe_ = false;
+  bool is_probing_ = false;
   Spell spell_;
   double carried_when_full_ = 1;
-  bool is_slow_ = false;  ///< it has not delivered much more than that since
-  double regained_ = 0;   ///< slots in which the rate rose, since there was last a queue
+  bool was_full_ = false;  ///< the uplink delivered that steadily, so the queue was not the downlink's alone
+  bool is_slow_ = false;   ///< it has not delivered much more than that since
+  double regained_ = 0;    ///< slots in which the rate rose, since there was last a queue
   double share_ = kLinkUse;
   double while_slow_ = kLinkUse;
 };

@@ -34,14 +34,16 @@ struct Request {
   bool is_recovery = false;  ///< of acknowledged blocks: it comes first, and is nobody's after a crash
 
   // Set by admission.
-  Nanos largest = 0;  ///< if it stands for several blocks: the jobs of the largest
-  float rank = 0;     ///< the lowest is served first
-  float tokens = 0;   ///< how much of the queue it may use, from 0 to 1
-  bool owed = false;  ///< it goes on its site's guaranteed share
+  Nanos largest = 0;     ///< if it stands for several blocks: the jobs of the largest
+  float rank = 0;        ///< the lowest is served first
+  float tokens = 0;      ///< how much of the queue it may use, from 0 to 1
+  bool owed = false;     ///< it goes on its site's guaranteed share
+  bool is_paid = false;  ///< its site's share of the link was set aside for it
   Answer answer = Answer::kNone;
   Cause cause = Cause::kCores;
 
   bool is_conforming() const { return tokens > 0; }
+  std::int32_t unpaid_bytes() const { return is_paid ? 0 : bytes; }
   void refuse(Cause why) { std::tie(answer, cause) = std::pair(Answer::kRefused, why); }
 };
 
@@ -51,8 +53,9 @@ struct Posting {
   SiteSlot place;
   /// If this server has the site's share of the link: what its messages take of that.
   std::optional<std::int64_t> message_bytes = {};
-  bool at_standby = false;  ///< it is an uplink plan that has just come to the standby
-  int waiting = 0;          ///< as in the PlanHeader
+  /// What an uplink plan's blocks and messages would take of the link, which is the same at both servers.
+  std::optional<std::int64_t> plan_bytes = {};
+  int waiting = 0;  ///< as in the PlanHeader
 };
 
 }  // namespace ranpool::server

@@ -18,12 +18,16 @@ Slot competing_with(const protocol::Timing& timing, Slot aired) {
   return arriving_in(timing, slot_at(slot_start(aired) + timing.submitted));
 }
 
-cores::Rhythm rhythm_of(const protocol::Settings& settings) {
+Slot period_of(const protocol::Settings& settings) {
   int ticks = 1;
   for (const protocol::Carrier& carrier : settings.each_carrier)
     ticks = std::max(ticks, carrier.ticks_per_slot());
   ticks = std::max(ticks, settings.carrier(0).ticks_per_slot());
-  cores::Rhythm rhythm(ticks * std::max<std::size_t>(settings.tdd_pattern.size(), 1));
+  return ticks * std::max<Slot>(std::ssize(settings.tdd_pattern), 1);
+}
+
+cores::Rhythm rhythm_of(const protocol::Settings& settings) {
+  cores::Rhythm rhythm(period_of(settings));
   for (Slot slot = 0; slot < std::ssize(rhythm); ++slot) {
     for (CarrierId id = 0; id < static_cast<CarrierId>(settings.carriers()); ++id) {
       if (settings.carries(id, Direction::kUplink, slot))
@@ -33,8 +37,11 @@ cores::Rhythm rhythm_of(const protocol::Settings& settings) {
   return rhythm;
 }
 
-std::int64_t peak_downlink_bytes(const protocol::Settings& settings) {
-  return std::int64_t{settings.carriers()} *
+std::int64_t peak_downlink_bytes(const protocol::Settings& settings, Slot aired) {
+  std::int64_t carriers = 0;
+  for (CarrierId id = 0; id < static_cast<CarrierId>(settings.carriers()); ++id)
+    carriers += settings.carries(id, Direction::kDownlink, aired) ? 1 : 0;
+  return carriers *
          static_cast<std::int64_t>(phy::short_block_bytes(settings.prbs, phy::kMaxMcs, settings.dl_layers));
 }
 
@@ -53,15 +60,21 @@ ShardCores::ShardCores(const AdmissionSetup& setup)
               .window = timing_.last_result - timing_.samples_due,
               .silence = setup.settings.silence,
               .rhythm = rhythm_of(setup.settings),
-              .readers = std::min(setup.settings.cores_per_server, node::Readers::kCount)},
+              .readers = std::min(setup.settings.cores_per_server, node::Readers::kCount),
+              .shards = setup.settings.shards},
              setup.books.cores) {
   grow(setup);
 }
 
 void ShardCores::grow(const AdmissionSetup& setup) {
   const protocol::Settings& settings = setup.settings;
-  cores_.set_most_received(
-      protocol::crossing(mtu_, std::min(protocol::most_handed_in(settings), peak_downlink_bytes(settings))));
+  const Slot period = period_of(settings);
+  std::vector<Nanos> received(period);
+  for (Slot aired = 0; aired < period; ++aired) {
+    received[(competing_with(timing_, aired) % period + period) % period] = protocol::crossing(
+        mtu_, std::min(protocol::most_handed_in(settings), peak_downlink_bytes(settings, aired)));
+  }
+  cores_.set_most_received(std::move(received));
   partners_.assign(settings.servers, {});
   sites_on_.assign(settings.servers, {});
   sites_ = 0;

@@ -23,6 +23,10 @@ class ShardCores {
   bool overfills_port(Slot slot, std::int64_t bytes, bool is_first) {
     return port_.is_overfull(slot, bytes, is_first);
   }
+  bool is_overdrawn(const SiteSlot& place) {
+    cores_.look_at(place.slot);
+    return cores_.is_overdrawn(claim_of(place));
+  }
 
   /// The uplink slot that the next three calls are about.
   void look_at(Slot slot);

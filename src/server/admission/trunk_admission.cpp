@@ -12,9 +12,6 @@ using Answer = Request::Answer;
 constexpr Nanos kPoll = micros(20);
 // A site that has been silent for this many slots has stopped.
 constexpr Slot kStoppedSlots = 128;
-// A site brings this part of its uplink share to its standby, which may have no other when the owner and the
-// dealer die.
-constexpr double kStandbysPart = 1.0 / 32;
 constexpr int kLongOverdue = 64;
 
 bool is_open(const Request& request) { return request.answer == Answer::kNone; }
@@ -152,30 +149,25 @@ void TrunkAdmission::add_unplanned(int lane, Nanos work) {
   if (has_spare_time_ || work < 0) look_for_spare_time();
 }
 
-std::int64_t TrunkAdmission::standbys_part() const {
-  if (!is_sparse(settings_)) return 0;
-  return static_cast<std::int64_t>(kStandbysPart * static_cast<double>(guarantee(ticked_)));
-}
-
-void TrunkAdmission::on_partners_plan(Slot slot) {
-  Queue& queue = open(Direction::kUplink, slot);
-  ++queue.plans;
-  queue.bytes += standbys_part();
-}
+void TrunkAdmission::on_partners_plan(Slot slot) { ++open(Direction::kUplink, slot).plans; }
 
 void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
   Queue& queue = open(posting.direction, posting.place.slot);
   ++queue.plans;
   const Slot slot = posting.place.slot;
   const double slots = posting.direction == Direction::kUplink ? samples(slot).slots() : 1;
-  if (posting.at_standby) queue.bytes += standbys_part();
+  // A standby cannot tell whether the owner has spent the site's share. But a block is sent once, whoever
+  // grants it. So a plan that fits the share has its bytes set aside, and either server may grant it. A site
+  // with a backlog must still give way to the bursts of others.
+  const bool is_paid =
+      posting.plan_bytes && posting.waiting == 0 &&
+      static_cast<double>(*posting.plan_bytes) <= slots * static_cast<double>(guarantee(ticked_));
   if (posting.message_bytes) {
-    if (posting.direction == Direction::kUplink && posting.place.partner) queue.bytes -= standbys_part();
     const double use = posting.direction == Direction::kDownlink
                            ? kDownlinkUse * static_cast<double>(timing_.downlink_window) / kSlotTime
                            : slots;
-    queue.bytes +=
-        static_cast<std::int64_t>(use * static_cast<double>(guarantee(ticked_))) - *posting.message_bytes;
+    queue.bytes += static_cast<std::int64_t>(use * static_cast<double>(guarantee(ticked_))) -
+                   *(is_paid ? posting.plan_bytes : posting.message_bytes);
     // Later slots' messages cross within a long window.
     queue.bytes -=
         std::llround(std::max(slots - 1, 0.0) * settings_.uplink_copies * protocol::kUplinkBytesPerSite);
@@ -184,6 +176,7 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
   double bytes = 0;
   Nanos largest = 0;
   for (Request& request : requests) {
+    request.is_paid = is_paid;
     largest = std::max(largest, request.work.jobs);
     // The oldest goes whatever its size, or a large one never would.
     bytes += request.bytes;
@@ -268,9 +261,9 @@ void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
   LinkArbiter::Wants wants;
   for (const Request& request : waiting) {
     if (!is_open(request)) continue;
-    (request.is_conforming() ? wants.conforming : wants.excess) += request.bytes;
+    (request.is_conforming() ? wants.conforming : wants.excess) += std::max(request.unpaid_bytes(), 1);
     if (request.owed && request.bytes <= largest * (request.waited < kLongOverdue ? unstretched : 1))
-      wants.overdue = std::max<std::int64_t>(wants.overdue, request.bytes);
+      wants.overdue = std::max<std::int64_t>(wants.overdue, request.unpaid_bytes());
   }
   link.change_wants(queue.slot, queue.wants, wants);
   queue.wants = wants;
@@ -297,12 +290,13 @@ void TrunkAdmission::grant_together(Direction direction, std::span<Request> requ
   const bool is_uplink = direction == Direction::kUplink;
   for (auto first = requests.begin(), last = first;
        (first = std::find_if(last, requests.end(), is_ready)) != requests.end();) {
-    Request sum{.place = first->place, .tokens = 1};
+    Request sum{.place = first->place, .tokens = 1, .is_paid = true};
     for (last = first; last != requests.end() && is_ready(*last) && last->place.lane == sum.place.lane &&
                        (last->place.partner == sum.place.partner || !is_uplink);
          ++last) {
       sum.work += last->work;
-      sum.bytes += last->bytes;
+      sum.bytes += last->unpaid_bytes();
+      sum.is_paid &= last->is_paid;
       sum.serial = std::max(sum.serial, last->serial);
       sum.tokens = std::min(sum.tokens, last->tokens);
       sum.largest = std::max(sum.largest, last->work.jobs);
@@ -340,12 +334,12 @@ void TrunkAdmission::serve_excess(Direction direction, std::span<Request> reques
   double bytes = part * static_cast<double>(link.left_for(first));
   double work = part * static_cast<double>(cores_.room(first.place.lane));
   for (Request& request : requests) {
-    if (bytes <= 0 || !link.try_take(request)) {
+    if ((bytes <= 0 && !request.is_paid) || !link.try_take(request)) {
       request.refuse(Cause::kLink);
       continue;
     }
     place(direction, request, work > 0 || others == 0 || direction == Direction::kDownlink);
-    if (request.answer != Answer::kRefused) bytes -= request.bytes;
+    if (request.answer != Answer::kRefused) bytes -= request.unpaid_bytes();
     if (request.answer == Answer::kGranted) work -= static_cast<double>(request.work.all());
   }
 }

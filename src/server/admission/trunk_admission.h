@@ -34,6 +34,9 @@ class TrunkAdmission final : public AdmissionPolicy {
   bool overfills_port(Slot slot, std::int64_t bytes, std::int64_t claim) override {
     return cores_.overfills_port(slot, bytes, books_.port[slot].claim.get(slot) == claim);
   }
+  bool overdraws_cores(const SiteSlot& place, std::int64_t claim) override {
+    return books_.port[place.slot].claim.get(place.slot) != claim && cores_.is_overdrawn(place);
+  }
   void claim_port(Slot slot, std::int64_t claim) override { books_.port[slot].claim.raise(slot, claim); }
   bool is_settled(Slot slot, Nanos now) const override;
   void take_offer(Request& request) override;
@@ -70,7 +73,6 @@ class TrunkAdmission final : public AdmissionPolicy {
   const Way& way_of(Direction direction) const { return ways_[static_cast<std::size_t>(direction)]; }
   Queue& open(Direction direction, Slot slot);
   std::int64_t guarantee(Slot slot) const;
-  std::int64_t standbys_part() const;
   void serve(Direction direction, Queue& queue, Nanos now);
   bool must_wait(int lane, Nanos work) const;
   bool has_room_for(std::span<const Request> requests) const;

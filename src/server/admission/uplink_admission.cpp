@@ -159,16 +159,17 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
                                                                    attempt.entry.waited < UINT8_MAX &&
                                                                    attempt.work.jobs > attempt.work.packets;
   }
+  const std::int64_t message_bytes =
+      parts_.context.settings.uplink_copies *
+      (protocol::kUplinkBytesPerSite + protocol::kMessageBytesPerBlock * std::ssize(slot.attempts));
+  std::int64_t plan_bytes = message_bytes;
+  for (const Attempt& attempt : slot.attempts) plan_bytes += attempt.link_bytes;
   Posting posting{.direction = Direction::kUplink,
                   .place = slot.place(),
-                  .at_standby = is_new && !slot.is_owner,
+                  .plan_bytes = plan_bytes,
                   .waiting = slot.waiting};
   // An owner that is silent only to this server has brought the site's share of the link itself.
-  if (is_new && (slot.is_owner || !slot.site_hears_partner)) {
-    posting.message_bytes =
-        parts_.context.settings.uplink_copies *
-        (protocol::kUplinkBytesPerSite + protocol::kMessageBytesPerBlock * std::ssize(slot.attempts));
-  }
+  if (is_new && (slot.is_owner || !slot.site_hears_partner)) posting.message_bytes = message_bytes;
   slot.admission.unanswered = requests_.size();
   if (slot.is_owner && slot.site->record_bytes > 0) requests_.push_back(request_for_records(slot));
   policy_.post(posting, requests_);
@@ -326,21 +327,33 @@ void UplinkAdmission::cover(UplinkSlot& slot) {
   }
 }
 
-void UplinkAdmission::guard_port(Slot number) {
-  if (!policy_.overfills_port(number, 0, -1)) return;
+void UplinkAdmission::guard(Slot number) {
+  const bool is_port_full = policy_.overfills_port(number, 0, -1);
+  // A whole plan is too much to take from a site that has no backlog, for a margin of the cores.
+  const auto surges = [](const UplinkSlot& slot) { return slot.waiting > 0 && slot.admission.told; };
   borne_.clear();
   slots_.for_each_in(number, [&](UplinkSlot& slot) {
-    if (!slot.is_owner && slot.admission.partners.bytes > 0) borne_.push_back(&slot);
+    if (!slot.is_owner && slot.admission.partners.bytes > 0 && (is_port_full || surges(slot)))
+      borne_.push_back(&slot);
   });
   std::ranges::sort(borne_, {}, [](const UplinkSlot* slot) { return claim_to_port(*slot); });
   for (UplinkSlot* slot : borne_) {
-    if (!policy_.overfills_port(number, slot->admission.partners.bytes, claim_to_port(*slot))) continue;
-    // The cores keep their time, in case the site does not hear this.
-    expect(*slot, {slot->admission.partners.jobs, slot->admission.partners.packets, 0}, slot->admission.told);
-    slot->admission.in_hand = slot->admission.is_barred = true;
-    parts_.context.count(Counter::refused_port, std::ssize(slot->attempts));
-    parts_.sites.to(*slot->site).add_in({number}, protocol::Refusal{protocol::kWholePlan, Cause::kPort});
+    const std::int64_t claim = claim_to_port(*slot);
+    if (is_port_full && policy_.overfills_port(number, slot->admission.partners.bytes, claim)) {
+      bar(*slot, Cause::kPort);
+    } else if (surges(*slot) && policy_.overdraws_cores(slot->place(), claim)) {
+      bar(*slot, Cause::kCores);
+    }
   }
+}
+
+void UplinkAdmission::bar(UplinkSlot& slot, Cause cause) {
+  // Cores that are not short keep their time, in case the site does not hear this.
+  const Work& was = slot.admission.partners;
+  expect(slot, cause == Cause::kPort ? Work{was.jobs, was.packets, 0} : Work{}, slot.admission.told);
+  slot.admission.in_hand = slot.admission.is_barred = true;
+  parts_.context.count(protocol::counters_of(cause).at_server, std::ssize(slot.attempts));
+  parts_.sites.to(*slot.site).add_in({slot.slot}, protocol::Refusal{protocol::kWholePlan, cause});
 }
 
 Nanos UplinkAdmission::on_time() {
@@ -349,7 +362,7 @@ Nanos UplinkAdmission::on_time() {
     return timer.advance(now, [&](Slot number) { slots_.for_each_in(number, visit); });
   };
   Nanos wake = cover_.advance(now, [&](Slot number) {
-    guard_port(number);
+    guard(number);
     slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot); });
   });
   wake = std::min(wake, parts_.admission.collect(Direction::kUplink, [&](std::span<const Request> answers) {

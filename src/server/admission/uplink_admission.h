@@ -37,8 +37,9 @@ class UplinkAdmission {
   bool settle(const protocol::Offer& offer);
   void take(UplinkSlot& slot, Attempt& attempt, protocol::Offer offer);
   void cover(UplinkSlot& slot);
-  /// Refuses whole plans that their owners have granted, until the rest fit this port.
-  void guard_port(Slot number);
+  /// Refuses whole plans that their owners have granted, until the rest fit this port and these cores.
+  void guard(Slot number);
+  void bar(UplinkSlot& slot, Cause cause);
   /// What the partner has granted if it `has_told`, and else the most that it can have.
   void expect(UplinkSlot& slot, Work work, bool has_told) const;
   /// The partner is told at the end of the turn, and the site must have been by then.
@@ -57,7 +58,7 @@ class UplinkAdmission {
   std::vector<Request> requests_;
   std::vector<protocol::Offer> offers_;
   std::vector<UplinkSlot*> urgent_;
-  std::vector<UplinkSlot*> borne_;  ///< for `guard_port`
+  std::vector<UplinkSlot*> borne_;  ///< for `guard`
 };
 
 }  // namespace ranpool::server
