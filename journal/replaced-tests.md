@@ -330,7 +330,7 @@ A model that wrote none of them read these, up to ed7d9c7d. It built nothing and
 ### Looser without enough cause, and mended
 
 The table has these as they were found. The excuse is now deleted, and the case of the falling link has its old limit and its mark again. `LinkFalls` plays seeds 1 to 16, and allows five late slots in a row. The assertions that asked less are tightened, but the FAPI wait is [loose again](#the-changes-since-7943a807).
-The five moved limits stay, and each old one is a marked test of [T1153](bugs/T1153-needless-refusals.md).
+The five moved limits were put back when [T1153](bugs/T1153-needless-refusals.md) was mended.
 
 | test | verdict |
 | --- | --- |

@@ -23,6 +23,6 @@ Nine servers are too few: they refuse up to 28% with no crash. The wrong guess w
 
 **Tests.** `cases.sim-server-rack-dies-in-sparse-pool`. `faults.size_with_racks_and_a_kill_in_a_longer_run` could not fail, and now asks that the answer held in all of its runs.
 
-**Cost.** A site that is crowded probes other servers meanwhile. A pool with as many sites as servers does none of this. `size` still asks for 28 Gbit/s here, which is [T1201](T1201-small-pool-refuses-at-a-crash.md).
+**Cost.** A site that is crowded probes other servers meanwhile. A pool with as many sites as servers does none of this. `size` asked for 28 Gbit/s here, which was [T1201](T1201-small-pool-refuses-at-a-crash.md).
 
 **Tried before.** Handing out 95% of the cores, or dropping an allowance for polling, repair or the partner's own sites, let smaller pools hold. Each weakens the margin for a crash.
