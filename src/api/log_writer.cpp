@@ -232,7 +232,7 @@ void LogWriter::run(const std::function<Receiver&()>& receiver) try {
   Log::prepare(folder_);
   if (exists(folder_ / kImportingFile))
     throw InputError("the import into " + folder_.string() + " has not ended. If it was cut off, repeat it");
-  Log log(folder_);
+  Log log(folder_, is_shared_);
   try {
     serve(log, receiver);
   } catch (const std::system_error&) {

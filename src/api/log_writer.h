@@ -42,9 +42,13 @@ class LogWriter {
   static void begin_log(const std::filesystem::path& folder, std::span<const upper::Entry> entries,
                         Bytes checkpoint);
 
-  LogWriter(std::filesystem::path folder, std::size_t checkpoint_bytes,
+  /// It `is_shared` if another host may take over from this one.
+  LogWriter(std::filesystem::path folder, bool is_shared, std::size_t checkpoint_bytes,
             std::chrono::nanoseconds sync_interval = {})
-      : folder_(std::move(folder)), checkpoint_bytes_(checkpoint_bytes), sync_interval_(sync_interval) {}
+      : folder_(std::move(folder)),
+        is_shared_(is_shared),
+        checkpoint_bytes_(checkpoint_bytes),
+        sync_interval_(sync_interval) {}
 
   /// The log's thread. It waits for `claim`, and returns after `finish`, `abandon` or a failure. It asks
   /// for the receiver only after `resume`.
@@ -68,6 +72,7 @@ class LogWriter {
   void serve(Log& log, const std::function<Receiver&()>& receiver);
 
   const std::filesystem::path folder_;
+  const bool is_shared_;
   const std::size_t checkpoint_bytes_;
   const std::chrono::nanoseconds sync_interval_;
   // The pool's thread has these three to itself.

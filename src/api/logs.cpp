@@ -23,7 +23,7 @@ std::filesystem::path folder_of(const std::filesystem::path& folder, int site) {
 class OneLog final : public Logs {
  public:
   OneLog(std::filesystem::path folder, Receiver& receiver, const DurableOptions& options)
-      : writer_(std::move(folder), options.checkpoint_bytes, options.sync_interval),
+      : writer_(std::move(folder), /*is_shared=*/false, options.checkpoint_bytes, options.sync_interval),
         thread_([this, &receiver] { writer_.run([&]() -> Receiver& { return receiver; }); }) {}
   ~OneLog() override { writer_.abandon(); }
 
@@ -132,7 +132,7 @@ class SiteLogs final : public Logs {
  private:
   struct Claim {
     Claim(std::filesystem::path folder, std::size_t checkpoint_bytes)
-        : writer(std::move(folder), checkpoint_bytes) {}
+        : writer(std::move(folder), /*is_shared=*/true, checkpoint_bytes) {}
     LogWriter writer;
     std::exception_ptr failure;
     std::deque<std::uint64_t> unsynced;  ///< each call's number among those of all sites

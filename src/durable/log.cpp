@@ -25,6 +25,7 @@ using live::sync_folder;
 
 constexpr std::string_view kClaim = ".claim";
 constexpr std::string_view kLog = ".log";
+constexpr std::string_view kTwin = ".twin";
 constexpr std::string_view kUnfinished = ".new";
 
 /// The numbers of a folder's files.
@@ -35,7 +36,7 @@ struct Listing {
       std::int64_t number = 0;
       std::from_chars(name.data(), name.data() + name.size(), number);
       const auto is = [&](std::string_view kind) { return name == fmt::format("{}{}", number, kind); };
-      if (number <= 0 || !(is(kLog) || is(kClaim) || is(kUnfinished))) continue;
+      if (number <= 0 || !(is(kLog) || is(kClaim) || is(kTwin) || is(kUnfinished))) continue;
       all.insert(number);
       if (is(kLog)) logs.insert(number);
       if (!is(kUnfinished)) highest_claim = std::max<std::uint64_t>(highest_claim, number);
@@ -59,26 +60,6 @@ std::chrono::nanoseconds since_boot() {
   timespec now{};
   clock_gettime(CLOCK_BOOTTIME, &now);
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
-}
-
-/// Nothing if it has gone.
-std::optional<File> open_if_there(const fs::path& path) try {
-  return File(path, File::Mode::kRead);
-} catch (const std::system_error& error) {
-  if (error.code() != std::errc::no_such_file_or_directory) throw;
-  return std::nullopt;
-}
-
-std::vector<std::uint8_t> read_whole(const File& file) {
-  constexpr std::size_t kStep = 1 << 20;
-  std::vector<std::uint8_t> bytes;
-  for (std::size_t got = kStep; got == kStep;) {
-    const std::size_t size = bytes.size();
-    bytes.resize(size + kStep);
-    got = file.read(size, MutableBytes(bytes).subspan(size));
-    bytes.resize(size + got);
-  }
-  return bytes;
 }
 
 InputError damaged(const fs::path& log, std::string_view cause) {
@@ -114,7 +95,7 @@ fs::path Log::path_of(std::uint64_t claim, std::string_view kind) const {
   return folder_ / fmt::format("{}{}", claim, kind);
 }
 
-Log::Log(fs::path folder) : folder_(std::move(folder)) {
+Log::Log(fs::path folder, bool has_twin) : folder_(std::move(folder)), has_twin_(has_twin) {
   int made = -1;
   while (made < 0) {
     claim_ = std::max(claim_, Listing(folder_).highest_claim) + 1;
@@ -131,7 +112,8 @@ Log::Log(fs::path folder) : folder_(std::move(folder)) {
     // From here on, no earlier claimant can put another file in the place of the one that this one reads.
     fs::remove(path_of(earlier, kUnfinished));
     // A node that fails with a log tries again and again. Those claims are void now, and made no log.
-    if (!fs::exists(path_of(earlier, kLog))) fs::remove(path_of(earlier, kClaim));
+    if (fs::exists(path_of(earlier, kLog))) continue;
+    for (const std::string_view kind : {kTwin, kClaim}) fs::remove(path_of(earlier, kind));
   }
 }
 
@@ -139,22 +121,17 @@ std::optional<Log::Found> Log::read_latest() const {
   // An earlier claimant removes a log once its own has taken that one's place, so a listing may miss both, or
   // name one that has gone. Two that agree have neither fault.
   std::set<std::uint64_t> logs;
-  std::optional<File> file;
+  std::optional<Content> content;
   for (bool is_first = true;; is_first = false) {
     check_claim();
     const std::set<std::uint64_t> before = std::exchange(logs, Listing(folder_).logs);
     if (!is_first && logs == before) break;
-    file.reset();
-    if (logs.empty()) continue;
-    if (std::optional<File> opened = open_if_there(path_of(*logs.rbegin(), kLog)))
-      file.emplace(std::move(*opened));
+    if (!logs.empty())
+      content = read_log_or_twin(path_of(*logs.rbegin(), kLog), path_of(*logs.rbegin(), kTwin));
   }
   if (logs.empty()) return std::nullopt;
-  if (!file) throw damaged(path_of(*logs.rbegin(), kLog), "it cannot be opened");
-  Found found{*logs.rbegin(), read_whole(*file)};
-  // Its writer may have died before it did.
-  file->sync();
-  return found;
+  if (!content) throw damaged(path_of(*logs.rbegin(), kLog), "it cannot be opened");
+  return Found{std::move(*content), *logs.rbegin()};
 }
 
 std::vector<std::uint8_t> Log::read_base(const Base& base) const {
@@ -196,6 +173,9 @@ bool Log::inherit(const std::function<void(Bytes body)>& visit) {
     of_base = read_base(base);
     const std::vector<Bytes> earlier = bodies_of(path_of(base.claim, kLog), of_base);
     bodies.insert(bodies.erase(bodies.begin()), earlier.begin(), earlier.end());
+  } else if (latest->is_of_twin) {
+    // No later claimant is to need the log that could not be read.
+    for (const Bytes body : bodies) sequel.add(body);
   } else {
     const Bytes counted(latest->bytes.data(), std::to_address(bodies.back().end()));
     base = {latest->claim, counted.size(), history::digest(counted)};
@@ -253,23 +233,29 @@ void Log::seal() {
 
 void Log::restart(Batch& batch) { begin(batch, 0); }
 
+File Log::replace(std::string_view kind, const FileHead& head, Bytes frames) const {
+  File file(path_of(claim_, kUnfinished), File::Mode::kReplace);
+  file.write(0, bytes_of(head));
+  file.write(sizeof head, frames);
+  file.sync();
+  check_claim();
+  std::error_code error;
+  fs::rename(path_of(claim_, kUnfinished), path_of(claim_, kind), error);
+  if (error) {
+    check_claim();
+    throw fs::filesystem_error("cannot replace the log", path_of(claim_, kind), error);
+  }
+  return file;
+}
+
 void Log::begin(Batch& batch, std::uint64_t base) {
   check_claim();
   std::random_device random;
   const FileHead head{.magic = base == 0 ? FileHead::kMagic : FileHead::kSequelMagic,
                       .salt = std::uint64_t{random()} << 32 | random()};
   const Bytes bytes = batch.place(head.salt, sizeof head, 0);
-  File file(path_of(claim_, kUnfinished), File::Mode::kReplace);
-  file.write(0, bytes_of(head));
-  file.write(sizeof head, bytes);
-  file.sync();
-  check_claim();
-  std::error_code error;
-  fs::rename(path_of(claim_, kUnfinished), path_of(claim_, kLog), error);
-  if (error) {
-    check_claim();
-    throw fs::filesystem_error("cannot replace the log", path_of(claim_, kLog), error);
-  }
+  if (has_twin_) twin_.emplace(replace(kTwin, head, bytes));
+  File file = replace(kLog, head, bytes);
   sync_folder(folder_);
   file_.emplace(std::move(file));
   if (std::exchange(base_, base) != base) is_alone_ = false;
@@ -286,7 +272,7 @@ void Log::remove_earlier() {
     if (earlier >= claim_) break;
     if (earlier == base_) continue;
     // In this order, since its claimant may be about to rename the first to the second.
-    for (const std::string_view kind : {kUnfinished, kLog, kClaim}) fs::remove(path_of(earlier, kind));
+    for (const std::string_view kind : {kUnfinished, kLog, kTwin, kClaim}) fs::remove(path_of(earlier, kind));
   }
   sync_folder(folder_);
   std::error_code error;
@@ -303,6 +289,11 @@ void Log::append(Batch& batch) {
   const Bytes bytes = batch.place(salt_, end_, seal_at_);
   file_->write(end_, bytes);
   file_->sync();
+  if (twin_) {
+    twin_->write(seal_at_, seal_for(salt_, seal_at_));
+    twin_->write(end_, bytes);
+    twin_->sync();
+  }
   // The last seal shows a backup that was written over the file, and the next one a backup that took its
   // name.
   check_claim();

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "durable/frames.h"
-#include "history/file.h"
+#include "durable/reading.h"
 
 namespace ranpool::durable {
 
@@ -18,6 +18,9 @@ namespace ranpool::durable {
 ///
 /// Until its first `restart`, a claimant's log is a sequel: it names the earlier log that it has read, its
 /// base, and how much of that counts. The base is kept meanwhile.
+///
+/// Shared storage may keep a file locked for minutes after its writer's host has died. So a log there has a
+/// twin, `N.twin`, which is written only while the log is synced. Either has all that was called synced.
 class Log {
  public:
   /// Makes it if need be. Throws InputError.
@@ -25,7 +28,7 @@ class Log {
   static bool exists(const std::filesystem::path& folder);
 
   /// Claims the folder.
-  explicit Log(std::filesystem::path folder);
+  explicit Log(std::filesystem::path folder, bool has_twin = false);
 
   /// Visits the bodies that earlier claimants have left, and makes just those the start of its own log. The
   /// last one's last batch may come so late that only some readers find it. Returns false if there is no log.
@@ -56,26 +59,28 @@ class Log {
     std::uint64_t bytes = 0;
     std::uint64_t digest = 0;  ///< of those
   };
-  struct Found {
+  struct Found : Content {
     std::uint64_t claim = 0;
-    std::vector<std::uint8_t> bytes;
   };
 
   std::optional<Found> read_latest() const;
   std::vector<std::uint8_t> read_base(const Base& base) const;
   void refuse_backup_beside(std::uint64_t latest, std::uint64_t base) const;
+  history::File replace(std::string_view kind, const FileHead& head, Bytes frames) const;
   void begin(Batch& batch, std::uint64_t base);
   std::filesystem::path path_of(std::uint64_t claim, std::string_view kind) const;
   void seal();
   void remove_earlier();
 
   std::filesystem::path folder_;
+  bool has_twin_;
   std::uint64_t claim_ = 0;
   std::chrono::nanoseconds claimed_at_{};
   std::chrono::nanoseconds lease_end_{};
   std::uint64_t base_ = 0;
   bool is_alone_ = false;  ///< it has removed all earlier logs but that one
   std::optional<history::File> file_;
+  std::optional<history::File> twin_;
   std::uint64_t salt_ = 0;
   std::uint64_t first_end_ = 0;
   std::uint64_t end_ = 0;

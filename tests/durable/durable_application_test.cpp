@@ -1,5 +1,6 @@
 #include "api/durable_application.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -209,6 +210,51 @@ TEST_F(Durable, AClaimOfSharedStorageFencesOneSiteAndLeavesTheOthers) {
   EXPECT_THAT(start(second, 1), ElementsAre(upper::Entry{1, 0, {7}}));
   first.finish();
   second.finish();
+}
+
+// The dead host was writing either file, which is locked from then on.
+TEST_F(Durable, ATakeoverNeedsOnlyOneOfALogAndItsTwin) {
+  const Receivers counters = [](int /*site*/) { return std::make_unique<Counter>(); };
+  std::signal(SIGIO, SIG_IGN);
+  for (const char* name : {"1.log", "1.twin"}) {
+    fs::remove_all(folder);
+    {
+      DurableApplication first(folder, counters, {.checkpoint_bytes = 1000});
+      start(first);
+      for (Seq seq = 0; seq < 11; ++seq) {
+        const Image bytes = block_of(seq);
+        first.deliver({.seq = seq, .bytes = bytes}, entry_after(seq + 1), 0);
+        sync(first);
+      }
+    }
+    const int lock = open((folder / "site-0" / name).c_str(), O_RDWR | O_CLOEXEC);
+    ASSERT_GE(lock, 0) << name;
+    if (fcntl(lock, F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "this file system has no leases";
+    {
+      DurableApplication refused(folder, counters);
+      EXPECT_THAT(read_ledger(refused), ElementsAre(entry_after(11)));
+    }
+    DurableApplication third(folder, counters);
+    EXPECT_THAT(start(third), ElementsAre(entry_after(11)));
+    close(lock);
+  }
+}
+
+TEST_F(Durable, WritesATwinOnlyWhileItsLogIsSynced) {
+  std::atomic<int> syncs = 0;
+  const FaultyStorage storage([&](FaultyStorage::Call call, const fs::path& path) {
+    if (call == FaultyStorage::Call::kSync && path.extension() != ".new") {
+      const auto size = [&](const char* name) { return fs::file_size(path.parent_path() / name); };
+      EXPECT_EQ(size("1.twin") + sizeof(durable::FrameHead) < size("1.log"), path.extension() == ".log");
+      ++syncs;
+    }
+    return 0;
+  });
+  DurableApplication application(folder, [](int /*site*/) { return std::make_unique<Counter>(); });
+  start(application);
+  application.note(entry_after(0), 0);
+  sync(application);
+  EXPECT_EQ(syncs, 2);
 }
 
 TEST_F(Durable, PassesOnEveryKindOfCallAndKeepsEachSitesLatestEntries) {

@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 from harness.growth import sharing
 from harness.system import ROOT
 
@@ -70,21 +70,23 @@ class OneSitesStorage(FaultTest):
         pool.adopt(upper)
         pool.expect("it serves both", lambda: upper.metric("sites_serving") == 2)
 
-    def kill_an_upper_node_and_lock_its_log(self) -> tuple[Pool, int]:
-        """As MooseFS does for a dead host. The lock ends when the descriptor is closed."""
+    def kill_an_upper_node_and_lock(self, *suffixes: str) -> tuple[Pool, list[int]]:
+        """As MooseFS does for a dead host. A lock ends when its descriptor is closed."""
         pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
         assert pool.etcd
         pool.etcd.stop()
         pool.kill(pool.upper)
         log = max((ROOT / "storage/site-0").glob("*.log"), key=lambda path: int(path.stem))
         signal.signal(signal.SIGIO, signal.SIG_IGN)
-        lock = os.open(log, os.O_RDWR)
-        fcntl.fcntl(lock, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        locks = [os.open(log.with_suffix(suffix), os.O_RDWR) for suffix in suffixes]
+        for lock in locks:
+            fcntl.fcntl(lock, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         pool.etcd.start()
-        return pool, lock
+        return pool, locks
 
     def test_takeover_that_waits_for_a_locked_log_says_so(self) -> None:
-        pool, lock = self.kill_an_upper_node_and_lock_its_log()
+        pool, (lock, of_twin) = self.kill_an_upper_node_and_lock(".log", ".twin")
+        self.addCleanup(os.close, of_twin)
         heir = pool.uppers[1]
         pool.expect("it logs why", lambda: "site-0 waits for the application to read" in heir.log())
         pool.expect("it pages", lambda: heir.metric("sites_declined") == 1)
@@ -93,8 +95,8 @@ class OneSitesStorage(FaultTest):
         pool.expect("the page ends", lambda: not heir.metric("sites_declined"))
         pool.judge()
 
-    @open_bug("H461")
     def test_takeover_does_not_wait_for_a_locked_log(self) -> None:
-        pool, lock = self.kill_an_upper_node_and_lock_its_log()
+        pool, (lock,) = self.kill_an_upper_node_and_lock(".log")
         self.addCleanup(os.close, lock)
         pool.expect("it takes the site", lambda: pool.uppers[1].metric("sites_held") == 2)
+        pool.judge()
