@@ -112,7 +112,9 @@ void print_words(const TurnBook& book, int sites) {
           .insert(site);
     }
     for (const auto& [upper, ledger] : turn.adoption.ledgers) {
-      const char* which = ledger == node::Adoption::kAnyLedger   ? "any ledger, even an empty one"
+      const char* which = turn.adoption.empty_storage.contains(upper)
+                              ? "a backup, or the empty storage that was refused"
+                          : ledger == node::Adoption::kAnyLedger ? "any ledger, even an empty one"
                           : ledger == node::Adoption::kAnyBackup ? "any ledger that is not empty"
                                                                  : "the ledger that was refused";
       lines[{"adopted", fmt::format("upper-{} may go on from {}, {}", upper, which, kUntil)}].insert(site);

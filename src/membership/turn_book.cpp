@@ -57,7 +57,9 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
              .accepted = pages_in(turn, "accepted_pages"),
              .refused = ledgers_in(turn, "refused_ledgers")};
       if (turn.contains("adoption"))
-        its.adoption = {id_of(turn.at("adoption")), ledgers_in(turn, "adopted_ledgers")};
+        its.adoption = {id_of(turn.at("adoption")), ledgers_in(turn, "adopted_ledgers"),
+                        ledgers_in(turn, "adopted_storage")};
+      its.empty_storage = ledgers_in(turn, "refused_storage");
       if (turn.contains("warrant")) its.warrant = number(turn, "warrant");
       its.follows_wipe = turn.value("follows_wipe", false);
       if (!turn.contains("term")) continue;
@@ -94,6 +96,8 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
     put(entry, "accepted_pages", turn.accepted);
     put(entry, "refused_ledgers", turn.refused);
     put(entry, "adopted_ledgers", turn.adoption.ledgers);
+    put(entry, "refused_storage", turn.empty_storage);
+    put(entry, "adopted_storage", turn.adoption.empty_storage);
     if (turn.adoption.id != 0) entry["adoption"] = text_of_id(turn.adoption.id);
     if (turn.warrant != 0) entry["warrant"] = turn.warrant;
     if (turn.follows_wipe) entry["follows_wipe"] = true;

@@ -57,6 +57,7 @@ struct Adoption {
 
   std::uint64_t id = 0;  ///< random, and 0 for none
   LedgerNames ledgers = {};
+  LedgerNames empty_storage = {};  ///< if it names one, kAnyLedger admits no other empty storage
   bool operator==(const Adoption&) const = default;
 };
 
@@ -73,6 +74,8 @@ struct Turn {
   std::uint32_t warrant = 0;  ///< as protocol::Warrant
   /// The site's first turn found the store empty, and the pool no longer new. It lasts.
   bool follows_wipe = false;
+  /// Beside `refused`: the mark that the node has left in the storage that it last found empty.
+  LedgerNames empty_storage = {};
 
   /// `ranpool pool accept`.
   void accept() { accepted = pages; }
@@ -81,6 +84,9 @@ struct Turn {
   void adopt(int upper, std::uint64_t id) {
     adoption.id = id;
     adoption.ledgers[upper] = refused.contains(upper) ? refused.at(upper) : Adoption::kAnyBackup;
+    adoption.empty_storage.erase(upper);
+    if (empty_storage.contains(upper) && adoption.ledgers[upper] == Adoption::kAnyLedger)
+      adoption.empty_storage[upper] = empty_storage.at(upper);
   }
   bool operator==(const Turn&) const = default;
 };

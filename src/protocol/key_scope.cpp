@@ -3,6 +3,7 @@
 #include "node/revocations.h"
 #include "protocol/generation_limit.h"
 #include "protocol/incarnation_messages.h"
+#include "protocol/inquiry_messages.h"
 #include "protocol/ledger_messages.h"
 #include "protocol/outbox.h"
 #include "protocol/petition_messages.h"
@@ -46,6 +47,8 @@ bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper, 
         return are_all_of<Permit>(site, settings, payload) && are_released(&Permit::number, payload, now);
       case Census::kType:
         return are_all_of<Census>(site, settings, payload) && are_released(&Census::warrant, payload, now);
+      case AskFreed::kType:
+        return are_all_of<AskFreed>(site, settings, payload);
       // Their readers know who has the master.
       case Hello::kType:
       case Petition::kType:

@@ -6,6 +6,7 @@
 #include "server/petition_desk.h"
 #include "server/storage/census.h"
 #include "server/storage/drain.h"
+#include "server/storage/freed_copies.h"
 #include "server/storage/recovery.h"
 #include "server/uplink/uplink.h"
 
@@ -44,6 +45,7 @@ class Shard final : public node::Node {
     context_.now = now;
     if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
     if (petitions_.take(datagram)) return;
+    if (tell_freed_copies(context_, store_.blocks(), datagram)) return;
     // One that has left still answers for what it holds, until that is confirmed.
     const bool is_deaf = drain_.has_left() && datagram.envelope.from.kind() != NodeKind::kUpper;
     if (is_deaf || store_.is_catching_up() || !context_.accepts(datagram)) return;

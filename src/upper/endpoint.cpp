@@ -51,6 +51,7 @@ class Endpoint final : public node::Node {
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
+    if (first_type_of(datagram) == FreedCopies::kType) return take_freed(datagram);
     if (!is_serving_) return;
     intake_.on_datagram(now - datagram.arrived);
     const bool is_server = context_.is_server(datagram.envelope.from);
@@ -86,6 +87,7 @@ class Endpoint final : public node::Node {
       follow_configuration();
       if (context_.settings.dus) petitioner_.tick();
       succession_ ? take_sites() : take_turns();
+      inquiries_.end_slot();
       if (is_serving_) tick();
     }));
   }
@@ -156,6 +158,7 @@ class Endpoint final : public node::Node {
   void grow(const Settings& later, const Placement& placement) {
     context_.adopt(later);
     servers_.grow();
+    inquiries_.grow();
     boots_.grow(later.servers);
     limit_.grow(later);
     clock_.grow(succession_.has_value());
@@ -174,10 +177,29 @@ class Endpoint final : public node::Node {
     return has_all;
   }
 
-  // Blocks come to whoever has the address, and this start may have been replaced. So it reads and says
-  // nothing until the store has shown that its ledgers are the latest.
+  // The sites may have one log. If it is refused for one, a turn for another would lock the right log out.
+  bool are_all_fit() {
+    std::vector<TurnTaker*> unfit;
+    std::vector<TurnTaker*> unknown;
+    for (auto& [site, seat] : seats_) {
+      if (seat.link() == nullptr) continue;
+      const TurnTaker::Fitness fitness = seat.link()->turn().fitness();
+      if (fitness != TurnTaker::Fitness::kFit)
+        (fitness == TurnTaker::Fitness::kUnfit ? unfit : unknown).push_back(&seat.link()->turn());
+    }
+    if (unfit.empty()) {
+      for (TurnTaker* turn : unknown) turn->inquire();
+      return unknown.empty();
+    }
+    for (TurnTaker* turn : unfit) turn->refuse();
+    if (std::ranges::all_of(unfit, &TurnTaker::is_stale)) settle(false, std::ssize(unfit));
+    return false;
+  }
+
+  // Blocks come to whoever has the address, and this start may have been replaced. So it reads none until the
+  // store and the servers have shown that its ledgers are the latest.
   void take_turns() {
-    if (!read_ledgers()) return;
+    if (!read_ledgers() || (!is_serving_ && !are_all_fit())) return;
     challenge_rival();
     std::int64_t stale = 0;
     bool has_all = true;
@@ -302,6 +324,20 @@ class Endpoint final : public node::Node {
       if (type == RelayPart::kType) return on_relay_parts(datagram.envelope.from, payload);
       return type != Relay::kType || on_relays(datagram.envelope.from, payload);
     });
+  }
+
+  void take_freed(const node::Datagram& datagram) {
+    if (!context_.is_server(datagram.envelope.from) || !context_.is_of_this_pool(datagram.envelope)) return;
+    const auto take = [&](const FreedCopies& freed, Bytes copies) {
+      const auto seat = seats_.find(freed.asked.site);
+      return seat == seats_.end() || seat->second.link() == nullptr ||
+             seat->second.link()->inquiry().on_answer(datagram.envelope, freed, copies);
+    };
+    if (!fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+          return type == FreedCopies::kType && for_each_entry<FreedCopies>(payload, take);
+        }))
+      context_.count(Counter::bad_messages);
+    inquiries_.flush();
   }
 
   bool from_server(const node::Datagram& datagram) {
@@ -450,12 +486,13 @@ class Endpoint final : public node::Node {
   Application& application_;
   Placement placement_;
   ServerLinks servers_;
+  InquiryLinks inquiries_{context_};
   Calls calls_{context_, application_};
   Boots boots_{context_};
   Petitioner petitioner_{context_};
   PartJoiner parts_;
   DeliveryPace pace_{context_};
-  SiteLink::Shared shared_{context_, calls_, servers_, boots_, pace_};
+  SiteLink::Shared shared_{context_, calls_, servers_, boots_, pace_, inquiries_};
   Seats seats_;
   std::optional<Succession> succession_;  ///< without one, it has the sites that are dealt to it
   std::vector<Seat*> in_turn_;            ///< in the order in which this slot's downlink goes

@@ -19,7 +19,7 @@ std::size_t Ledger::room_in(const Application& application, const protocol::Sett
   const std::size_t most = application.most_entries();
   if (most == Application::kEntriesAsNeeded) return std::max(enough, Application::kUsualEntries);
   // A place's floor and its last span are never erased.
-  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 5) {
+  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 6) {
     throw InputError(fmt::format("the application's most_entries is {}, and a site of {} places needs {}",
                                  most, places, enough));
   }
@@ -68,6 +68,8 @@ void Ledger::load(Key key, const Line& line) {
     left_turns_ = {*left, key};
   } else if (const auto* adopted = std::get_if<Adopted>(&line)) {
     adopted_ = {*adopted, key};
+  } else if (const auto* writer = std::get_if<Writer>(&line)) {
+    writer_ = {*writer, key};
   } else if (const auto* run = std::get_if<Run>(&line)) {
     runs_[run->id] = {*run, key};
   } else if (const auto* part = std::get_if<RollPart>(&line)) {
@@ -235,6 +237,23 @@ void Ledger::leave_turn(std::uint64_t value) {
 void Ledger::note_adopted(std::uint32_t warrant) {
   adopted_ = {{warrant}, adopted_ ? adopted_->key : take_key()};
   write(adopted_->key, adopted_->line);
+}
+
+void Ledger::sign() {
+  if (writer() == reader_) return;
+  writer_ = {{reader_}, writer_ ? writer_->key : take_key()};
+  write(writer_->key, writer_->line);
+}
+
+std::vector<Span> Ledger::spans() const {
+  std::vector<Span> all;
+  for (UserId user = first_user_; user < end_user(); ++user) {
+    if (const Seq floor = place(user).floor; floor != 0)
+      all.push_back({.kind = Kind::kFloor, .user = user, .next = floor});
+    for (const auto& range : place(user).ranges) all.push_back(range.line);
+    for (const auto& [seq, digest] : place(user).digests) all.push_back(digest.line);
+  }
+  return all;
 }
 
 bool Ledger::is_waived(Generation generation, RunId origin) const {

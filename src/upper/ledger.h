@@ -48,6 +48,10 @@ class Ledger {
   /// As in Adopted, or 0.
   std::uint32_t adopted() const { return adopted_ ? adopted_->line.warrant : 0; }
   void note_adopted(std::uint32_t warrant);
+  /// As in Writer, or 0.
+  Boot writer() const { return writer_ ? writer_->line.reader : 0; }
+  /// This reading becomes the writer.
+  void sign();
   /// As LeftTurns.
   bool has_left_turn(std::uint64_t value) const;
   void leave_turn(std::uint64_t value);
@@ -75,6 +79,8 @@ class Ledger {
   /// once.
   Entry add(const Span& span);
   void note(const Span& span) { calls_.application().note(add(span), context_.now); }
+  /// With the floors, in the order of their places.
+  std::vector<Span> spans() const;
   /// As Places::prefetch.
   void prefetch(UserId user) const {
     if (const auto& ranges = place(user).ranges; !ranges.empty()) prefetch_object(ranges.back());
@@ -182,6 +188,7 @@ class Ledger {
   bool has_noted_behind_ = false;
   std::optional<Keyed<LeftTurns>> left_turns_;
   std::optional<Keyed<Adopted>> adopted_;
+  std::optional<Keyed<Writer>> writer_;
   std::map<RunId, Keyed<Run>> runs_;
   std::vector<BootTag> roll_;
   std::map<std::size_t, Key> roll_keys_;  ///< by first server

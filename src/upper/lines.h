@@ -112,8 +112,15 @@ struct Adopted {
   constexpr auto fields() { return std::tie(warrant); }
 };
 
+/// The last reading of the ledger that went on from it, as protocol::reader_of. In an empty ledger it is the
+/// first that was refused, and so tells this storage from any other empty one.
+struct Writer {
+  Boot reader = 0;
+  constexpr auto fields() { return std::tie(reader); }
+};
+
 /// The index is stored, so add only at the end.
-using Line = std::variant<Head, Run, RollPart, Span, LeftTurns, Adopted>;
+using Line = std::variant<Head, Run, RollPart, Span, LeftTurns, Adopted, Writer>;
 
 Entry entry_of(int site, std::uint32_t key, const Line& line);
 /// Throws InputError unless the entry is as `entry_of` made it for that site.

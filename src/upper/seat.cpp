@@ -5,7 +5,8 @@
 namespace ranpool::upper {
 
 Seat::Seat(const SiteLink::Shared& shared, int site, protocol::Pair pair)
-    : shared_{shared.context, shared.calls.of(site), shared.servers, shared.boots, shared.pace},
+    : shared_{shared.context, shared.calls.of(site), shared.servers,
+              shared.boots,   shared.pace,           shared.inquiries},
       duty_(shared.context.host.duty(NodeId::site(site))),
       tenure_{static_cast<std::uint16_t>(site), static_cast<std::uint16_t>(shared.context.self.index())},
       blanks_(shared.context, site, shared.calls.application()),

@@ -29,11 +29,14 @@ SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, s
       duty_(context_.host.duty(NodeId::site(site))),
       outbox_(context_, NodeId::site(site)),
       ledger_(context_, calls_, site, entries, term),
-      turn_(context_, calls_, ledger_, term),
+      inquiry_(context_, ledger_, boots_, shared.inquiries),
+      turn_(context_, calls_, ledger_, inquiry_, term),
       handing_(context_, calls_, ledger_, servers_, shared.pace),
       notice_{slot_at(kLongAgo), pair} {}
 
 void SiteLink::begin(const Tenure& tenure) {
+  // One that takes a site over may serve before it has a turn.
+  ledger_.sign();
   outbox_.set_tenure(tenure);
   guest_.set_tenure(tenure);
   // Boots has no map before its first tick.

@@ -20,6 +20,7 @@ class SiteLink {
     ServerLinks& servers;
     const Boots& boots;
     DeliveryPace& pace;
+    InquiryLinks& inquiries;
   };
 
   /// What `shared` names outlives it.
@@ -43,6 +44,7 @@ class SiteLink {
   /// Whether the application may lack acknowledged blocks, other than those of a site that serves on.
   bool is_unfinished(bool is_served) const;
   TurnTaker& turn() { return turn_; }
+  Inquiry& inquiry() { return inquiry_; }
   Census& census() { return census_; }
   Warrantor& warrantor() { return warrantor_; }
 
@@ -113,6 +115,7 @@ class SiteLink {
   /// To a replaced host's run. To record that would end the users of its replacement.
   protocol::RunOutbox guest_{context_, outbox_.to()};
   Ledger ledger_;
+  Inquiry inquiry_;
   TurnTaker turn_;
   Warrantor warrantor_{ledger_, turn_, boots_, servers_};
   RollCall roll_{context_, calls_, ledger_, boots_};

@@ -7,14 +7,19 @@
 
 namespace ranpool::upper {
 
-TurnTaker::TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, node::Term term)
-    : context_(context), calls_(calls), ledger_(ledger), inherited_(ledger.head().next_turn) {
+TurnTaker::TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, Inquiry& inquiry,
+                     node::Term term)
+    : context_(context),
+      calls_(calls),
+      ledger_(ledger),
+      inquiry_(inquiry),
+      inherited_(ledger.head().next_turn) {
   if (term == 0) return;
   holder_ = {context.self.index(), context.boot, term};
   awaited_read_ = context.host.turns().ask_to_read();
 }
 
-bool TurnTaker::is_latest(const node::Turn& stored) const {
+bool TurnTaker::has_value(const node::Turn& stored) const {
   const Head& head = ledger_.head();
   return stored.value == head.last_turn || stored.value == head.next_turn || stored.value == inherited_ ||
          ledger_.has_left_turn(stored.value) || stored.number < head.turn || stored.number == 0;
@@ -22,16 +27,41 @@ bool TurnTaker::is_latest(const node::Turn& stored) const {
 
 bool TurnTaker::is_adopted(const node::Turn& stored) const {
   const auto named = stored.adoption.ledgers.find(context_.self.index());
-  return !has_turn_ && named != stored.adoption.ledgers.end() &&
-         (named->second == node::Adoption::kAnyLedger || named->second == inherited_ ||
-          (named->second == node::Adoption::kAnyBackup && !is_empty()));
+  if (has_turn_ || named == stored.adoption.ledgers.end()) return false;
+  const bool is_for_any = named->second == node::Adoption::kAnyLedger;
+  if (!is_empty())
+    return is_for_any || named->second == node::Adoption::kAnyBackup || named->second == inherited_;
+  const auto storage = stored.adoption.empty_storage.find(context_.self.index());
+  return is_for_any &&
+         (storage == stored.adoption.empty_storage.end() || storage->second == ledger_.writer());
+}
+
+TurnTaker::Fitness TurnTaker::fitness(const node::Turn& stored) const {
+  if (has_value(stored) && inquiry_.result() == Inquiry::Result::kOpen) return Fitness::kUnknown;
+  return is_latest(stored) || is_adopted(stored) ? Fitness::kFit : Fitness::kUnfit;
+}
+
+TurnTaker::Fitness TurnTaker::fitness() const {
+  if (is_stale_ || step_ == Step::kRefusing) return Fitness::kUnfit;
+  const std::optional<node::Turn> stored = context_.host.turns().stored(ledger_.site());
+  return stored ? fitness(*stored) : Fitness::kUnknown;
+}
+
+void TurnTaker::inquire() {
+  if (inquiry_.result() == Inquiry::Result::kOpen) {
+    const std::optional<node::Turn> stored = context_.host.turns().stored(ledger_.site());
+    if (!stored || !has_value(*stored)) return;
+  }
+  inquiry_.tick();
 }
 
 node::PageNames TurnTaker::tick(const node::PageNames& pages) {
   node::Turns& turns = context_.host.turns();
-  if (turns.answered() < awaited_read_ || is_stale_) return {};
+  if (is_stale_) return {};
+  inquire();
+  if (turns.answered() < awaited_read_) return {};
   if (step_ == Step::kRefusing) {
-    is_stale_ = !turns.has_swap(ledger_.site());
+    refuse();
     return {};
   }
   if (follows_wipe_) rule_out_a_wipe();
@@ -57,9 +87,8 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
     is_wanted_ |= std::exchange(step_, Step::kIdle) != Step::kIdle;
     return {};
   }
-  const bool is_ours = is_latest(*stored);
-  if (!is_ours && !is_adopted(*stored)) {
-    refuse(*stored);
+  if (const Fitness found = fitness(*stored); found != Fitness::kFit) {
+    if (found == Fitness::kUnfit) refuse();
     return {};
   }
   // Only an `adopt` has come in between. To draw again would take another sync, and it may be repeated
@@ -79,7 +108,7 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
   if (accepted != node::PageNames{}) current_ = 0;
   // A new turn ends each word, also an adoption that this ledger has no need of.
   if (!is_taken || is_wanted_ || accepted != node::PageNames{} || stored->adoption.id != 0) {
-    propose(*stored, is_ours);
+    propose(*stored, is_latest(*stored));
   } else {
     publish(*stored);
   }
@@ -102,20 +131,40 @@ void TurnTaker::rule_out_a_wipe() {
       false, fmt::format("by the pool's time it is still new, so site-{} needs no accept", ledger_.site()));
 }
 
-// The store learns first which ledger it was, so that an `adopt` which follows is about that one.
-void TurnTaker::refuse(const node::Turn& stored) {
-  if (is_empty() && stored.adoption.ledgers.contains(context_.self.index()) &&
-      !stored.refused.contains(context_.self.index())) {
-    context_.host.log(
-        true, fmt::format("the ledger of site-{} is empty, and `ranpool pool adopt` was for a backup. Mount "
-                          "the storage, or if the ledger is gone for good, run that command again",
-                          ledger_.site()));
+void TurnTaker::note_empty(node::Turn& turn) {
+  const int self = context_.self.index();
+  const node::Turn before = turn;
+  // Storage that is new at each start could never be adopted, so the next `adopt` is for any.
+  if (turn.adoption.empty_storage.contains(self)) {
+    turn.empty_storage.erase(self);
+  } else {
+    turn.empty_storage[self] = ledger_.writer();
   }
-  node::Turn noted = stored;
+  if (turn == before || !turn.adoption.ledgers.contains(self)) return;
+  context_.host.log(
+      true,
+      fmt::format("the ledger of site-{} is empty, and `ranpool pool adopt` was for a backup or for other "
+                  "storage. Mount the storage, or if the ledger is gone for good, run that command again",
+                  ledger_.site()));
+}
+
+// The store learns first which ledger it was, so that an `adopt` which follows is about that one.
+void TurnTaker::refuse() {
+  node::Turns& turns = context_.host.turns();
+  is_stale_ |= drawn_ > 0 || (step_ == Step::kRefusing && !turns.has_swap(ledger_.site()));
+  if (is_stale_ || step_ == Step::kRefusing) return;
+  if (is_empty() && ledger_.writer() == 0) {
+    ledger_.sign();
+    saved_by_ = calls_.last();
+  }
+  const std::optional<node::Turn> stored = turns.stored(ledger_.site());
+  if (!stored || !calls_.is_synced(saved_by_)) return;
+  node::Turn noted = *stored;
   noted.refused[context_.self.index()] = inherited_;
-  is_stale_ = drawn_ > 0 || noted == stored;
+  if (is_empty()) note_empty(noted);
+  is_stale_ = noted == *stored;
   if (is_stale_) return;
-  context_.host.turns().swap(ledger_.site(), {stored, noted});
+  turns.swap(ledger_.site(), {*stored, noted});
   step_ = Step::kRefusing;
 }
 
@@ -123,6 +172,7 @@ void TurnTaker::publish(const node::Turn& stored) {
   node::Turn shown = stored;
   shown.pages = pages_;
   shown.refused.clear();
+  shown.empty_storage.clear();
   node::Turns& turns = context_.host.turns();
   shown == stored ? turns.withdraw(ledger_.site(), stored) : turns.swap(ledger_.site(), {stored, shown});
 }
@@ -158,6 +208,8 @@ void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   head.last_turn = stored.value;
   head.next_turn = boot_from(mix(mix(ledger_.reader(), ledger_.site()), ++drawn_));
   ledger_.set_head(head);
+  ledger_.sign();
+  if (!is_ours) inquiry_.waive();
   from_ = stored;
   saved_by_ = calls_.last();
   step_ = Step::kSaving;

@@ -1,19 +1,24 @@
 #pragma once
 
-#include "upper/ledger.h"
+#include "upper/inquiry.h"
 
 namespace ranpool::upper {
 
 /// Shows, by the map's store, that a ledger is its site's latest. It saves a random value in the ledger
 /// beside the store's last, and then swaps it into the store. So a backup or a copy from before that has
-/// neither value.
+/// neither value. It takes no turn for a later backup either, if the Inquiry shows that to be one.
 class TurnTaker {
  public:
-  /// The first three outlive it.
-  TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, node::Term term);
+  /// Whether the ledger is the latest or adopted.
+  enum class Fitness : std::uint8_t { kUnknown, kFit, kUnfit };
 
-  /// Whether the ledger has the store's value, or the store has gone back.
-  bool is_latest(const node::Turn& stored) const;
+  /// The first four outlive it.
+  TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, Inquiry& inquiry, node::Term term);
+
+  bool is_latest(const node::Turn& stored) const {
+    return has_value(stored) && inquiry_.result() == Inquiry::Result::kPassed;
+  }
+  Fitness fitness() const;
   /// Whether this life has taken one.
   bool has_turn() const { return has_turn_; }
   /// Another ledger has. It lasts.
@@ -24,20 +29,28 @@ class TurnTaker {
 
   /// Once a slot, with the pages that the store is to show. Returns those that the operator has accepted.
   node::PageNames tick(const node::PageNames& pages);
+  /// In its place, these take no turn. The first is for an unknown fitness, and the second for an unfit
+  /// ledger.
+  void inquire();
+  void refuse();
 
  private:
   enum class Step : std::uint8_t { kIdle, kSaving, kSwapping, kRefusing };
 
   bool is_empty() const { return inherited_ == 0 && ledger_.is_blank(); }
+  /// Whether the ledger has the store's, or the store has gone back.
+  bool has_value(const node::Turn& stored) const;
+  Fitness fitness(const node::Turn& stored) const;
   bool is_adopted(const node::Turn& stored) const;
   void rule_out_a_wipe();
-  void refuse(const node::Turn& stored);
+  void note_empty(node::Turn& turn);
   void publish(const node::Turn& stored);
   void propose(const node::Turn& stored, bool is_ours);
 
   protocol::Context& context_;
   Calls& calls_;
   Ledger& ledger_;
+  Inquiry& inquiry_;
   std::uint64_t inherited_;  ///< the last life's swap may reach the store after this one has read it
   /// The turn in which an `accept` counts. One in another has been used, and is back with a restored store.
   std::uint64_t current_ = inherited_;

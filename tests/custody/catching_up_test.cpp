@@ -42,6 +42,10 @@ TEST_F(CatchingUp, AnApplicationThatLostWhatItHadSyncedIsToldAndGoesOn) {
   send(3);
   application.ledgers = backup;
   stage.start(kUpper, nullptr, 1);
+  stage.run_for(millis(10));
+  EXPECT_EQ(at_upper(Counter::ledgers_stale), 1);
+  stage.turns[0].adopt(kUpper.index(), 1);
+  stage.start(kUpper, nullptr, 1);
   send(1);
   stage.run_for(millis(20));
   EXPECT_THAT(delivered(), ElementsAre(0, 1, 2, 3));
@@ -58,6 +62,7 @@ TEST_F(CatchingUp, WhatTheApplicationHadSyncedIsALossEvenIfItsSiteHasGoneAndLate
   reboot_site();
   // No mark is on its way any more.
   stage.run_for(millis(5));
+  stage.turns[0].adopt(kUpper.index(), 1);
   stage.start(kUpper);
   stage.run_for(millis(30));
   EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));

@@ -243,7 +243,7 @@ TEST_F(Durable, ATakeoverNeedsOnlyOneOfALogAndItsTwin) {
 TEST_F(Durable, WritesATwinOnlyWhileItsLogIsSynced) {
   std::atomic<int> syncs = 0;
   const FaultyStorage storage([&](FaultyStorage::Call call, const fs::path& path) {
-    if (call == FaultyStorage::Call::kSync && path.extension() != ".new") {
+    if (call == FaultyStorage::Call::kSync && (path.extension() == ".log" || path.extension() == ".twin")) {
       const auto size = [&](const char* name) { return fs::file_size(path.parent_path() / name); };
       EXPECT_EQ(size("1.twin") + sizeof(durable::FrameHead) < size("1.log"), path.extension() == ".log");
       ++syncs;

@@ -1,11 +1,10 @@
 """An `adopt` that is meant for a backup admits no empty ledger."""
 
-from harness import FaultTest, HarnessError, Pool, open_bug
+from harness import FaultTest, HarnessError, Pool
 from harness.pool import REPLACED
 
 
 class AdoptAfterARestore(FaultTest):
-    @open_bug("L1421")
     def test_adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before(self) -> None:
         pool = self.serving(Pool())
         upper, backup = pool.upper, pool.upper.ledgers.read_bytes()

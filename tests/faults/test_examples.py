@@ -4,7 +4,7 @@ import random
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.system import BUILD
 
 EXAMPLES = BUILD / "examples"
@@ -63,7 +63,6 @@ class Examples(FaultTest):
         pool.start(pool.upper)
         self.expect_whole_copy(pool)
 
-    @open_bug("W463")
     def test_receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old(self) -> None:
         pool = self.begin_to_copy()
         shutil.copytree(LOG, "backup")

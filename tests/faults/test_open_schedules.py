@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import FaultTest, HarnessError, open_bug
+from harness import FaultTest, HarnessError
 from harness.tools import BROKEN, try_simulate
 
 SCHEDULES = Path(__file__).resolve().parents[1] / "search" / "open"
@@ -18,7 +18,6 @@ def replay(name: str, symptom: str) -> None:
 
 
 class OpenSchedules(FaultTest):
-    @open_bug("L1003")
     def test_restore_beside_a_cloned_site_loses_no_block_in_silence(self) -> None:
         replay("restore-beside-a-cloned-site", "lost a block in silence")
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/block_check.h"
+#include "protocol/inquiry_messages.h"
 #include "support/stage.h"
 
 namespace ranpool::upper {
@@ -39,6 +40,7 @@ class PlayedPool : public testing::Test {
     Life life = 1;
     bool is_up = true;
     std::vector<protocol::Held> census = {};
+    std::vector<protocol::CopyId> freed = {};  ///< as it answers an AskFreed
   };
 
   PlayedPool() {
@@ -51,7 +53,11 @@ class PlayedPool : public testing::Test {
   void restart_upper() {
     stage.start(kUpper);
     ++upper_boot;
-    stage.run_for(millis(2));
+    told_ = stage.log.size();
+    for (int slot = 0; slot < slot_at(millis(2)); ++slot) {
+      stage.run_for(kSlotTime);
+      tell_freed();
+    }
     pass(millis(2));
   }
   /// Puts the application's storage back. With no run recorded since, the store cannot tell.
@@ -82,6 +88,7 @@ class PlayedPool : public testing::Test {
   void pass(Nanos span) {
     for (const Nanos end = stage.now() + span; stage.now() < end; stage.run_for(kSlotTime)) {
       for (int server = 0; server < std::ssize(servers); ++server) say(server, protocol::Hello{true});
+      tell_freed();
       for (; answered_ < stage.log.size(); ++answered_) answer(fake::Packet(stage.log[answered_]));
       if (reports && run != 0)
         say(protocol::PairNotice{++slot_, pair, Phase::kServing, {upper_boot, roll_, roll_}, 0, warrant_});
@@ -139,16 +146,33 @@ class PlayedPool : public testing::Test {
   bool reports = true;
 
  private:
+  void tell_freed() {
+    for (; told_ < stage.log.size(); ++told_) tell_freed(fake::Packet(stage.log[told_]));
+  }
+  void tell_freed(const fake::Packet& packet) {
+    const NodeId to = packet.envelope.to;
+    const auto places = static_cast<std::uint32_t>(stage.settings.users_per_site());
+    for (const auto& asked : packet.entries<protocol::AskFreed>()) {
+      const Server& server = servers.at(to.index());
+      if (!server.is_up) continue;
+      const auto freed = std::span(server.freed).first(asked.site == kSite.index() ? server.freed.size() : 0);
+      const auto length = static_cast<std::uint16_t>(freed.size() * wire_size<protocol::CopyId>());
+      stage.play({to, server.life}, kUpper, [&](auto& outbox) {
+        WireWriter out = outbox.add(protocol::FreedCopies{asked, places, length}, length);
+        for (const protocol::CopyId& copy : freed) out.put(copy);
+      });
+    }
+  }
   void answer(const fake::Packet& packet) {
     const NodeId to = packet.envelope.to;
     for (const auto& roll : packet.entries<protocol::Roll>()) roll_ = to == kSite ? roll.number : roll_;
+    const auto places = static_cast<std::uint32_t>(stage.settings.users_per_site());
     for (const auto& census : packet.entries<protocol::Census>()) {
       const Server& server = servers.at(to.index());
       if (!server.is_up) continue;
       const auto held =
           std::span(server.census).first(census.site == kSite.index() ? server.census.size() : 0);
       const auto length = static_cast<std::uint16_t>(held.size() * wire_size<protocol::Held>());
-      const auto places = static_cast<std::uint32_t>(stage.settings.users_per_site());
       stage.play({to, server.life}, kUpper, [&](auto& outbox) {
         WireWriter out = outbox.add(
             protocol::Holding{.site = census.site, .round = census.round, .next = places, .length = length},
@@ -162,6 +186,7 @@ class PlayedPool : public testing::Test {
   std::uint32_t roll_ = 0;
   protocol::Warrant::Number warrant_ = 0;
   std::size_t answered_ = 0;
+  std::size_t told_ = 0;
 };
 
 }  // namespace ranpool::upper

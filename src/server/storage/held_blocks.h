@@ -37,12 +37,13 @@ class HeldBlocks {
          block = place->upper_bound({block->id.run, last_seq_of(block->id.seq)}))
       visit(*block);
   }
-  /// Visits the place's erased copies that protocol::Held describes.
+  /// Visits the place's erased copies that protocol::Held describes, or those of one start of an upper node.
   template <typename Visit>
-  void for_each_freed(UserId user, Visit&& visit) const {
+  void for_each_freed(UserId user, Visit&& visit, std::optional<Boot> upper = {}) const {
     const BlocksOfPlace* place = place_of(user);
     if (place == nullptr) return;
     for (const Freed& freed : place->freed) {
+      if (upper.value_or(freed.upper) != freed.upper) continue;
       if (freed.after > 0) visit(protocol::CopyId{freed.run, user, freed.after - 1});
       if (freed.call > 0 && freed.last != freed.after - 1)
         visit(protocol::CopyId{freed.run, user, freed.last});

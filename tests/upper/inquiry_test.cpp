@@ -1,0 +1,94 @@
+// A ledger that has gone back serves only once it is adopted, and an `adopt` is for the storage that it
+// names.
+#include "upper/played_pool.h"
+
+namespace ranpool::upper {
+namespace {
+
+/// The application has taken two blocks since its backup, within one turn.
+class Backup : public PlayedPool {
+ protected:
+  Backup() {
+    for (const Seq seq : {0, 1}) release(seq);
+    mark(2);
+    pass(millis(5));
+    servers[0].freed = servers[1].freed = {{run, kUser, 1}};
+    latest = stage.application.ledgers;
+  }
+  bool starts_with(const decltype(fake::Application::ledgers)& storage) {
+    stage.application.ledgers = storage;
+    restart_upper();
+    pass(millis(110));
+    EXPECT_EQ(counter(Counter::awaits_turn), counter(Counter::ledgers_stale) > 0 ? 1 : 0);
+    return counter(Counter::awaits_turn) == 0;
+  }
+  void adopt() {
+    for (auto& [site, turn] : stage.turns) turn.adopt(kUpper.index(), stage.now());
+  }
+
+  decltype(fake::Application::ledgers) backup = stage.application.ledgers;
+  decltype(fake::Application::ledgers) latest;
+};
+
+TEST_F(Backup, FromWithinOneTurnIsRefusedAndLocksNoSiteOfTheLatestOut) {
+  servers[0].is_up = false;
+  EXPECT_FALSE(starts_with(backup));
+  EXPECT_TRUE(starts_with(latest));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+}
+
+TEST_F(Backup, FromBeforeOneSitesRunLocksNoOtherSiteOfTheLatestOut) {
+  begin(kFirstRun + 1);
+  pass(millis(5));
+  latest = stage.application.ledgers;
+  EXPECT_FALSE(starts_with(backup));
+  EXPECT_TRUE(starts_with(latest));
+}
+
+TEST_F(Backup, ThatIsAdoptedPagesAndIsRefusedAtNoLaterStart) {
+  adopt();
+  EXPECT_TRUE(starts_with(backup));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 1);
+  const Boot adopter = upper_boot;
+  stage.log.clear();
+  restart_upper();
+  EXPECT_THAT(stage.sent<protocol::AskFreed>(),
+              testing::AllOf(testing::Not(testing::IsEmpty()),
+                             testing::Each(testing::Field(&protocol::AskFreed::writer, adopter))));
+}
+
+TEST_F(Backup, PagesOnceASilentServerAnswersThoughItsLastBlockHasComeAgain) {
+  servers[0].is_up = servers[1].is_up = false;
+  EXPECT_TRUE(starts_with(backup));
+  begin(kFirstRun + 1, Phase::kFresh);
+  for (const Seq seq : {0, 1}) release_of(kFirstRun, seq, 2, 1);
+  pass(millis(20));
+  EXPECT_EQ(confirmed_to(2), (Seqs{0, 1}));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+  servers[0].is_up = true;
+  pass(millis(260));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 1);
+}
+
+TEST_F(Backup, AnAdoptAfterAnEmptyRefusalIsForThatStorageOrABackup) {
+  EXPECT_FALSE(starts_with({}));
+  const auto refused = stage.application.ledgers;
+  adopt();
+  const auto adopted = stage.turns;
+  EXPECT_FALSE(starts_with({}));
+  EXPECT_TRUE(starts_with(refused));
+  stage.kill(kUpper);
+  stage.turns = adopted;
+  EXPECT_TRUE(starts_with(backup));
+}
+
+TEST_F(Backup, StorageThatIsNewAtEachStartTakesASecondAdopt) {
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_FALSE(starts_with({}));
+    adopt();
+  }
+  EXPECT_TRUE(starts_with({}));
+}
+
+}  // namespace
+}  // namespace ranpool::upper
