@@ -298,6 +298,7 @@ TEST_F(Runs, AFullLedgerForgetsItsLowestNumbersAndFlagsThem) {
   for (Seq seq = 0; seq < most + 10; ++seq) release_of(kFirstRun + seq % 2, seq);
   EXPECT_EQ(delivered().size(), most + 10);
   EXPECT_LT(stage.application.ledgers[1].rbegin()->first, most);
+  stage.logging = true;
   restart_upper();
   for (const Seq seq : {Seq{0}, most + 9}) release_of(kFirstRun + seq % 2, seq);
   EXPECT_THAT(stage.application.late, ElementsAre(is_late(0, fake::block_of(kUser, 0), {true, true})));
