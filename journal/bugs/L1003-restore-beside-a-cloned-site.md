@@ -1,6 +1,6 @@
 # L1003: a restored application loses a cloned site's blocks with no page
 
-**Status:** open
+**Status:** mended
 
 **Found by** the search, at `ledger` seed 81035258.
 
@@ -12,6 +12,10 @@
 2. The site's marks. The first host is heard first, and the restored ledger gives generation 2 out again. When the clone later names its own generation 2, `Places::claim` finds that no higher than the ledger's top.
 3. The servers' freed copies. A server names only the highest and the last that it has freed of a run, here block 1 of generation 2. The clone still has that block, and it comes again as a late one at 190 ms. No census of this site is judged until the server's cut ends, at 194 ms. By then `Alarm::judge_freed` finds the block listed, and it does not look at the run's earlier ones.
 
-**Fix.** None was tried, for lack of time. The census could say which life of the upper node had a copy freed. One that an earlier life had freed, and that only this life has listed, shows that the ledger has gone back.
+**Fix.** Each reading of a ledger begins [an inquiry](../inquiry.md). It asks the servers what the ledger's last writer had them free, and judges that by the ledger as it was read. A ledger that lacks such a copy is refused. If the server that knows answers only later, the ledger pages, whatever has come again meanwhile.
 
-**Test.** `faults.restore_beside_a_cloned_site_loses_no_block_in_silence` is marked. It replays `tests/search/open/restore-beside-a-cloned-site.yaml`.
+**Test.** `faults.restore_beside_a_cloned_site_loses_no_block_in_silence` replays `tests/search/open/restore-beside-a-cloned-site.yaml`. `upper.Backup.PagesOnceASilentServerAnswersThoughItsLastBlockHasComeAgain` has the late answer.
+
+**Cost.** As in the inquiry's file.
+
+**Its limit, on paper.** An inquiry ends with its life of the upper node. If both holders are silent for the whole of that life, the next one has only the three checks above.

@@ -8,8 +8,10 @@
 
 **Cause.** Only a refused start tells `adopt` which ledger is meant, and the last one was empty. The pool does not see the restore, so these are the very steps that empty the storage on purpose. `adopt` prints that it covers an empty ledger.
 
-**Fix.** None yet.
+**Fix.** In part. A refused start leaves a random mark in the empty storage, and tells the store of it. `adopt` then covers any backup, and no empty storage but that one. If other empty storage is refused after that, a second `adopt` covers any, since storage that is new at each start could not be adopted otherwise.
 
-**Rejected on paper.** A flag `--empty`, as in L848. It would tell the two cases apart, but change a documented step.
+**What is left.** The storage that was refused may be the bare mount point itself. In history A the operator means to go on there. In B a volume is mounted over it, restored, and not mounted at the next start. A mount leaves no trace below it, so the node and the store see the same in both. A is the documented way to go on from an empty ledger. Only another step, such as a flag `--empty`, could tell them apart.
 
-**Test.** `faults.adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before` is marked.
+**Test.** `faults.adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before` and `upper.Backup.AnAdoptAfterAnEmptyRefusalIsForThatStorageOrABackup`. `faults.adopt_for_a_backup_does_not_admit_the_mount_point_that_was_refused` is marked.
+
+**Cost.** Storage that is emptied once more between the refusal and the start takes a second `adopt`.

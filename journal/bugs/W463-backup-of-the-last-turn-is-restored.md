@@ -8,10 +8,12 @@
 
 **Cause.** The store tells ledgers apart only by their turn. A node takes one at an event, such as its own start or a site's, so a backup of any age can have the latest.
 
-**Fix.** None yet.
+**Fix.** In part. Before its turn, a node [asks the servers](../inquiry.md) what they have freed, and is refused if its ledger lacks one of those copies.
 
-**Test.** `upper.Runs.ABackupFromWithinOneRunIsStaleAfterHalfAMinute` and `faults.receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old` are marked.
+**What is left.** No server may know of a missing block: after a power cut, or if those that had one are silent at the start. The start is then not refused. A site that has stopped cleanly has caused a turn, so a planned stop is covered.
 
-**Tried.** A turn every 30 s refused older backups, but [filled etcd](H800-idle-pool-fills-etcd.md), and was undone. The rest is on paper only. A turn for each sync would put the store on the uplink's path. Asking the servers before `resume` is left to try. A node would then have to talk to them before it serves, and its start would wait for them.
+**Why.** In history A a pool loses power just after a backup. In B it serves a moment longer, loses power, and the backup is restored. Nothing but the application's storage was written in that moment, since nothing else may be on the uplink's path. So the next start sees the same in both, and to refuse B is to need an `adopt` after each power cut. A loss is not ruled out in either, and that pages.
 
-A design for that, which was not built: between its turn and `resume`, the node asks for the census of freed copies, and is refused if its ledger lacks one. Servers forget those at a restart, so it would not cover a power cut.
+**Test.** `faults.receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old` and `upper.Backup.FromWithinOneTurnIsRefusedAndLocksNoSiteOfTheLatestOut`. `faults.receiver_is_not_rolled_back_though_the_servers_have_restarted` is marked.
+
+**Tried.** A turn every 30 s refused older backups, but [filled etcd](H800-idle-pool-fills-etcd.md), and was undone.

@@ -1,11 +1,18 @@
 """An `adopt` that is meant for a backup admits no empty ledger."""
 
-from harness import FaultTest, HarnessError, Pool
+from harness import FaultTest, HarnessError, Pool, open_bug
 from harness.pool import REPLACED
 
 
 class AdoptAfterARestore(FaultTest):
     def test_adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before(self) -> None:
+        self.restore_and_start_unmounted(was_mounted_at_first=True)
+
+    @open_bug("L1421")
+    def test_adopt_for_a_backup_does_not_admit_the_mount_point_that_was_refused(self) -> None:
+        self.restore_and_start_unmounted(was_mounted_at_first=False)
+
+    def restore_and_start_unmounted(self, was_mounted_at_first: bool) -> None:
         pool = self.serving(Pool())
         upper, backup = pool.upper, pool.upper.ledgers.read_bytes()
         pool.serve()
@@ -16,7 +23,10 @@ class AdoptAfterARestore(FaultTest):
         pool.until("it is refused as empty", lambda: not upper.is_running)
         if (status := upper.reap()) != REPLACED:
             raise HarnessError(f"{upper} ended with status {status}")
+        refused = upper.ledgers.read_bytes()
         upper.ledgers.write_bytes(backup)
         pool.adopt()
         upper.ledgers.unlink()
+        if not was_mounted_at_first:
+            upper.ledgers.write_bytes(refused)
         self.assertTrue(pool.start_adopting(), "it serves from an empty ledger")

@@ -4,7 +4,7 @@ import random
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 from harness.system import BUILD
 
 EXAMPLES = BUILD / "examples"
@@ -64,12 +64,22 @@ class Examples(FaultTest):
         self.expect_whole_copy(pool)
 
     def test_receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old(self) -> None:
+        self.restore_a_log_that_is_a_moment_old(restarts_servers=False)
+
+    @open_bug("W463")
+    def test_receiver_is_not_rolled_back_though_the_servers_have_restarted(self) -> None:
+        self.restore_a_log_that_is_a_moment_old(restarts_servers=True)
+
+    def restore_a_log_that_is_a_moment_old(self, restarts_servers: bool) -> None:
         pool = self.begin_to_copy()
         shutil.copytree(LOG, "backup")
         pool.until("half has come", lambda: COPY.stat().st_size > SENT.stat().st_size // 2)
         pool.kill(pool.upper)
         shutil.rmtree(LOG)
         Path("backup").rename(LOG)
+        if restarts_servers:
+            pool.kill(*pool.servers)
+            pool.start(*pool.servers)
         pool.upper.may_exit = True
         pool.start(pool.upper)
         pool.until(
