@@ -37,7 +37,8 @@ bool Inquiry::had(const protocol::CopyId& copy) const {
   const auto covers = [&](const Span& span) {
     return span.lists(copy.run, copy.seq) || (span.kind == Span::Kind::kFloor && copy.seq < span.next);
   };
-  return std::ranges::any_of(std::ranges::equal_range(spans_, copy.user, {}, &Span::user), covers);
+  return std::ranges::any_of(std::ranges::lower_bound(spans_, copy.user, {}, &Span::user),
+                             std::ranges::upper_bound(spans_, copy.user, {}, &Span::user), covers);
 }
 
 // Each copy had holders in two domains, and a server remembers only what its present boot has freed.
