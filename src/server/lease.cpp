@@ -76,6 +76,9 @@ void Lease::tick() {
 }
 
 void Lease::tell_follower() {
+  // Two hosts that both reach the store outbid each other without end.
+  if (offered_ != own_.start.life && !entries_.take(context_.settings, now_)) return;
+  offered_ = own_.start.life;
   if (node::AirClock::is_set(context_.now)) {
     own_.began = context_.now - (now_ - booted_);
     own_.said_at = context_.now;

@@ -47,6 +47,8 @@ class Lease {
   std::vector<Upper> uppers_;
   std::vector<OfSite> sites_;
   node::OwnStart own_;
+  protocol::WriteRation entries_;
+  Life offered_ = 0;
   Life entered_ = 0;
   bool is_joining_ = true;
   bool has_store_ = true;

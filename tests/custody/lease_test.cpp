@@ -59,6 +59,21 @@ TEST_F(Leases, EndWithoutBothAndBeginAgainWithEither) {
   EXPECT_THAT(delivered(), testing::ElementsAre(0, 1, 2));
 }
 
+TEST_F(Leases, TwoHostsOfAServerDoNotFloodTheStore) {
+  node::KnownMap& known = stage.host(servers[0]).known_map();
+  int entries = 0;
+  node::Start rival{7, 0};
+  for (int round = 0; round < 100; ++round) {
+    if (const node::Start own = known.own_start().start; own.life > rival.life) {
+      ++entries;
+      rival.life = own.life + 1;
+    }
+    known.learn_warrants(node::KnownMap::Warrants{{}, node::Starts{{0, rival}}});
+    stage.run_for(millis(2));
+  }
+  EXPECT_EQ(entries, protocol::WriteRation::kBurst);
+}
+
 TEST_F(Leases, AnAcceptedPageStandsUntilThoseOfSilentServersHaveEnded) {
   cut_off({kUpper});
   ASSERT_TRUE(pages());

@@ -25,15 +25,34 @@ class UnprovenExceptions(FaultTest):
         pool.until("its users end", lambda: pool.upper.count("end"))
         self.assertFalse(pool.allow_service(0.4, 1, pool.site), "an ended user got an ACK")
 
-    def test_page_is_accepted_for_a_site_that_is_cut_off_with_its_upper_node(self) -> None:
+    def pool_that_shares_storage(self) -> Pool:
         pool = Pool(servers=5, sites=2, uppers=2, etcd=True)
         for upper in pool.uppers:
             upper.turn(shared=STORAGE)
         pool.site.turn(load=0.05)
         pool.sites[1].turn(load=0.05)
         self.serving(pool)
-        first, second = pool.uppers
         pool.until("each has its site", lambda: all(one.metric("sites_serving") == 1 for one in pool.uppers))
+        return pool
+
+    def test_page_is_accepted_for_a_site_that_is_cut_off_with_its_upper_node(self) -> None:
+        self.accept_beyond_a_cut(self.pool_that_shares_storage())
+
+    def test_page_is_accepted_for_a_site_whose_upper_node_is_cut_from_its_storage_too(self) -> None:
+        pool = self.pool_that_shares_storage()
+        pool.upper.may_exit = True
+        pool.upper.turn(sync_slots=0)
+        self.accept_beyond_a_cut(pool)
+
+    def test_site_is_served_while_the_store_and_another_upper_node_are_away(self) -> None:
+        pool = self.pool_that_shares_storage()
+        pool.cut_from_etcd(*pool.nodes)
+        pool.kill(pool.uppers[1])
+        pool.allow(1.5)
+        pool.expect_service(20, pool.site)
+
+    def accept_beyond_a_cut(self, pool: Pool) -> None:
+        first, second = pool.uppers
         side = [pool.site, *pool.servers[:2], first]
         pool.cut_from_etcd(*side)
         pool.cut(side, [node for node in pool.nodes if node not in side])
@@ -41,6 +60,31 @@ class UnprovenExceptions(FaultTest):
         pool.accept()
         pool.until("the page clears", lambda: not second.metric("runs_in_doubt"))
         self.assertFalse(pool.allow_service(0.4, 1, pool.site), "it got an ACK after its page had cleared")
+
+    def pause_while_the_servers_are_lost(self) -> Pool:
+        """No node can tell this from a snapshot that is put back after the site had served on."""
+        pool = self.serving(Pool())
+        pool.power_off(pool.upper)
+        pool.pause(pool.site)
+        pool.destroy(*pool.servers)
+        pool.allow(0.2)
+        pool.resume(pool.site)
+        return pool
+
+    def test_site_may_have_been_put_back_as_it_ran(self) -> None:
+        pool = self.pause_while_the_servers_are_lost()
+        pool.start()
+        pool.expect_service()
+        pool.expect("it pages", pool.alarms)
+
+    def test_site_may_have_been_put_back_as_it_ran_and_then_crashes(self) -> None:
+        pool = self.pause_while_the_servers_are_lost()
+        pool.start(*pool.servers)
+        pool.expect_service(10)
+        pool.kill(pool.site)
+        pool.start()
+        pool.expect_service()
+        pool.expect("it pages", pool.alarms)
 
     @open_bug("L842")
     def test_site_is_put_back_with_its_memory(self) -> None:

@@ -104,6 +104,47 @@ TEST(TurnBookTest, KeepsTheOperatorsWordsButNotTheFlagsOfRelease070) {
   EXPECT_EQ(TurnBook(settings, book.json(settings)), book);
 }
 
+TEST_P(TurnsTest, AHostThatServedUnenteredAndHasRebootedRetiresNobody) {
+  const NodeId server = NodeId::server(0);
+  {
+    Player old(settings, folder, server, 1, true);
+    old.known_map.note_own_start({.start = {1, 1}, .began = 10, .said_at = 15, .has_served = true});
+    old.look();
+  }
+  Player present(settings, folder, server, 2);
+  present.known_map.note_own_start({.start = {2, 2}, .began = 20, .said_at = 20});
+  present.hear_and_look();
+  Player old(settings, folder, server, 1, true);
+  old.known_map.note_own_start({.start = {3, 3}, .began = 30, .said_at = 30});
+  old.hear_and_look();
+  EXPECT_TRUE(old.is_retired());
+  EXPECT_FALSE(present.is_retired());
+}
+
+TEST_P(TurnsTest, AHostWhoseClockIsBehindStillReplacesAnother) {
+  Player old(settings, folder, NodeId::server(0), 1);
+  old.known_map.note_own_start({.start = {1, 9}, .began = millis(9000), .said_at = millis(9000)});
+  old.hear_and_look();
+  Player fresh(settings, folder, NodeId::server(0), 2);
+  fresh.known_map.note_own_start({.start = {2, 1}, .began = 0, .said_at = 0});
+  fresh.hear_and_look();
+  EXPECT_TRUE(old.is_retired());
+  EXPECT_FALSE(fresh.is_retired());
+}
+
+TEST_P(TurnsTest, AServerThatCrashesInALoopEntersItsStartOnlyIfItMust) {
+  const auto is_entered = [&](Life life, bool is_awaited) {
+    Player server(settings, folder, NodeId::server(0), 1);
+    server.known_map.note_own_start({{life, life}, is_awaited, 0});
+    server.hear_and_look();
+    return server.known_map.warrants()->starts == node::Starts{{0, {life, life}}};
+  };
+  int entries = 0;
+  for (Life life = 1; life < 25; ++life) entries += is_entered(life, false) ? 1 : 0;
+  EXPECT_EQ(entries, 17);
+  EXPECT_TRUE(is_entered(25, true));
+}
+
 TEST_P(TurnsTest, DamagedTurnsAreNeverTakenForNone) {
   const auto store = open_turn_store(folder.path(), settings);
   for (const char* text :
