@@ -281,6 +281,20 @@ struct SoftChunk {
   static constexpr std::uint8_t kUnkeptProgress = 255;  ///< which rests on attempts that the site has dropped
 };
 
+/// The sites that report a queue on the link, as far as it takes to tell one from several.
+struct QueuedSites {
+  std::uint16_t above_highest = 0;
+  std::uint16_t inverse_of_lowest = 0;
+  static constexpr QueuedSites only(int site) {
+    return {static_cast<std::uint16_t>(site + 1), static_cast<std::uint16_t>(UINT16_MAX - site)};
+  }
+  constexpr QueuedSites with(QueuedSites other) const {
+    return {std::max(above_highest, other.above_highest), std::max(inverse_of_lowest, other.inverse_of_lowest)};
+  }
+  constexpr bool are_several() const { return above_highest - 1 > UINT16_MAX - inverse_of_lowest; }
+  constexpr auto fields() { return std::tie(above_highest, inverse_of_lowest); }
+};
+
 /// What some servers know of the uplink. It is gathered up the dealing tree, and all are told the result.
 struct LinkNews {
   std::uint32_t arrived = 0;    ///< bytes from the link in the last slot, if they have seen a queue on it
@@ -290,7 +304,8 @@ struct LinkNews {
   std::uint8_t stretch = 0;  ///< the greatest Stretch that any of them has
   std::uint8_t needed = 0;   ///< and that any port or site needed
   std::uint8_t barred = 0;   ///< the most that any of them takes off the full one
-  constexpr auto fields() { return std::tie(arrived, link_time, pressure, stretch, needed, barred); }
+  QueuedSites queued = {};
+  constexpr auto fields() { return std::tie(arrived, link_time, pressure, stretch, needed, barred, queued); }
 };
 
 /// Up the dealing tree: link bytes that the senders give up for good, and bytes that they still want.

@@ -4,7 +4,6 @@
 #include "server/small_pool.h"
 #include "server/storage/quota.h"
 #include "server/uplink/soft_store.h"
-#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -95,7 +94,6 @@ TEST(LinkQueue, IsNotInventedByOneSite) {
 
 TEST(LinkQueue, IsNotHiddenByOneOfAServersTwoSites) {
   ASSERT_GT(refusals_behind_a_queue([](NodeId /*site*/) { return true; }, 6), 0);
-  const test::OpenBug bug("S567");
   EXPECT_GT(refusals_behind_a_queue([](NodeId site) { return site != NodeId::site(3); }, 6), 0);
 }
 

@@ -106,7 +106,8 @@ void add_report(LinkReport& sum, const LinkReport& report) {
               signed_on_wire(std::int64_t{sum.news.pressure} + report.news.pressure),
               std::max(sum.news.stretch, report.news.stretch),
               std::max(sum.news.needed, report.news.needed),
-              std::max(sum.news.barred, report.news.barred)};
+              std::max(sum.news.barred, report.news.barred),
+ sum.news.queued.with(report.news.queued)};
 }
 
 void Dealer::close(Table& table, int tier) {

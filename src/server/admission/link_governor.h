@@ -68,6 +68,7 @@ class LinkGovernor {
   double open_share(Nanos trip = kNever) const {
     return std::max(1 - static_cast<double>(std::min(queue_, queue_in(trip))) / kSlotTime, 0.0);
   }
+  bool shows_queue(Nanos trip) const { return queue_in(trip) > 0; }
 
  private:
   /// A slower link would not even carry plans, and the way back from a false alarm would be long.

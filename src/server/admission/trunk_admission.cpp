@@ -99,6 +99,7 @@ TrunkAdmission::Queue& TrunkAdmission::open(Direction direction, Slot slot) {
 
 void TrunkAdmission::on_round_trip(int site, Nanos now, Nanos trip) {
   books_.trips.note(slot_at(now), site, groups_[site], trip);
+  if (governor_.shows_queue(trip)) books_.trips.note_queue(slot_at(now), site);
 }
 
 // Both servers of a pair get what a site sends.
@@ -398,6 +399,7 @@ std::optional<protocol::LinkReport> TrunkAdmission::take_report(Nanos now, Nanos
       report->spare = on_wire(static_cast<std::int64_t>(report->spare / slots));
       report->news = stretcher_.news_of(report->slot - 1, governor_.bytes_per_slot(), cores_.port());
       report->news.arrived = on_wire(path_[last].arrived.get(last));
+      report->news.queued = books_.trips.queued_until(last);
     }
     return report;
   }
@@ -408,6 +410,7 @@ void TrunkAdmission::on_deal(Nanos now, const protocol::LinkDeal& deal) {
   const auto bytes = std::llround(deal.bytes * (deal.downlink ? 1 : samples(deal.slot).slots()));
   way_of(deal.downlink ? Direction::kDownlink : Direction::kUplink).link.on_deal(deal.slot, bytes);
   path_[slot_at(now)].delivered.raise(slot_at(now), deal.news.arrived);
+  books_.trips.on_news(slot_at(now), deal.news.queued);
   if (!deal.downlink) stretcher_.on_news(deal.slot - 1, deal.news);
 }
 
