@@ -29,7 +29,6 @@ void pool_keys(D& s, const Key& key) {
   key("carrier.tdd", pool.tdd_pattern, Or<TddPattern>{"none", {}});
   key("radio.combining", pool.phy.combine_at_radio, Choice{"pool", "radio"});
   key("radio.hands_over", pool.by_symbol, Choice{"slots", "symbols"});
-  key("radio.may_pause", pool.may_pause, Flag{});
   key("radio.kept_mb", pool.kept_bytes, Number{1, 4096, 1024 * 1024});
   key("harq.deadline_us", pool.deadline, Number{1, 20'000, kMicros});
   key("harq.plan_lead_slots", pool.plan_lead_slots, Whole{0, 16});

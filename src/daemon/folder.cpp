@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "protocol/placement.h"
+#include "live/hypervisor.h"
 
 namespace ranpool::daemon {
 
@@ -49,6 +50,7 @@ void take_from_book(protocol::Settings& settings, const live::AddressBook& book,
   settings.epoch = book.epoch;
   settings.time_scale = book.time_scale;
   settings.multicast = book.multicast ? std::uint64_t{book.multicast->host} << 16 | book.multicast->port : 0;
+  settings.may_pause = live::may_be_paused_alone(book);
   settings.uplink_copies = book.uplink_copies();
   place_on_hosts(settings, book, known);
 }

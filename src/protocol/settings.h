@@ -134,9 +134,8 @@ struct Settings {
   /// The radios have each symbol as it ends, which gives a TDD link a quarter more time. It is off since not
   /// every radio can, so turn it on if yours do and the link is full (journal/sample-windows.md).
   bool by_symbol = false;
-  /// A site airs a slot only once a server has confirmed its clock since the last. Turn it on for a virtual
-  /// machine that may be paused with all its clocks. It is off since it costs two pings a slot, and blanks a
-  /// slot whose answers are late (journal/paused-machines.md).
+  /// This host may be paused with all its clocks while others run on. A site there airs a slot only once a
+  /// server has confirmed its clock since the last (journal/paused-machines.md). No file sets it.
   bool may_pause = false;
   int fixed_width = 0;  ///< 0 is adaptive
 

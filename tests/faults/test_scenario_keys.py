@@ -67,7 +67,6 @@ CHANGES: dict[str, tuple[str, ...]] = {
     "pool.domains": ("2",),
     "pool.uppers": ("1",),
     "pool.dus": ("true", "pool.uppers=3"),
-    "radio.may_pause": ("true",),
     "pool.policy": ("dedicated", BUSY),
     "pool.placement": ("even", "sites=6"),
     "pool.silence_us": ("900", CRASH),

@@ -127,12 +127,11 @@ class UnprovenExceptions(FaultTest):
         pool.start()
         pool.judge(may_alarm=True)
 
-    @open_bug("W846")
     def test_paused_machine_is_told_nothing_and_airs_at_most_one_slot(self) -> None:
-        self.pause_with_all_clocks(self.serving(Pool()))
-
-    def test_machine_that_may_pause_airs_at_most_one_old_slot(self) -> None:
-        pool = self.serving(Pool(settings={"radio.may_pause": "true"}))
+        flags = Path("/proc/cpuinfo").read_text().split()
+        if "sse2" in flags and "hypervisor" not in flags:
+            self.skipTest("only a virtual machine can be paused with all its clocks")
+        pool = self.serving(Pool())
         self.pause_with_all_clocks(pool)
         pool.kill(pool.servers[0])
         since = now()

@@ -30,7 +30,6 @@ std::map<std::string, Change> changes() {
       {"carrier.tdd", {"DDDSU"}},
       {"radio.combining", {"radio"}},
       {"radio.hands_over", {"symbols"}},
-      {"radio.may_pause", {"true", "a site's own questions"}},
       {"radio.kept_mb", {"8", "a site's own memory"}},
       {"harq.deadline_us", {"2500"}},
       {"harq.plan_lead_slots", {"3"}},
