@@ -11,7 +11,7 @@ from harness.peer import TAG_BYTES, Datagram, FaultySite, Message, hand_to, id_o
 from harness.system import ROOT
 
 PLACES, LONGEST, TYPES = 4, 1400, 256
-PING, PONG = 114, 115
+PING, PONG, PETITION = 114, 115, 222
 
 
 class Noise:
@@ -82,8 +82,12 @@ class BadDatagrams(FaultTest):
     def under_noise(self, pool: Pool, seed: int) -> None:
         """From the last site. It goes on until the test ends."""
         *sound, faulty = self.serving(pool).sites
-        noise, stop = Noise(pool, faulty, seed), threading.Event()
+        noise = Noise(pool, faulty, seed)
         pool.kill(faulty)
+        self.expect_no_harm(pool, noise, sound)
+
+    def expect_no_harm(self, pool: Pool, noise: Noise, sound: list[Node]) -> None:
+        stop = threading.Event()
         thread = threading.Thread(target=noise.play, args=(stop,))
         thread.start()
         self.addCleanup(thread.join)
@@ -109,6 +113,20 @@ class BadDatagrams(FaultTest):
         for upper in pool.uppers:
             upper.turn(shared=ROOT / "storage")
         self.under_noise(pool, seed=1)
+
+    def test_bad_datagrams_of_a_du_and_replays_of_a_start_cost_other_dus_nothing(self) -> None:
+        pool = self.serving(Pool(sites=2, uppers=2, dus=True, etcd=True, settings={"pool.dus": "true"}))
+        noise = Noise(pool, pool.uppers[1], seed=3)
+        pool.kill(pool.sites[1], pool.uppers[1])
+        pool.power_off(pool.site, pool.upper)
+        # Its petition is repeated until the tap has seen it.
+        heal = pool.cut_from_etcd(*pool.servers)
+        pool.start(pool.site, pool.upper)
+        heard = tap(pool.site, lambda one: one.messages[0][0] == PETITION, len(pool.servers))
+        heal()
+        heard += tap(pool.site, lambda one: len(one.raw) < LONGEST, 2000)
+        noise.samples += {(one.to, *sorted(dict(one.messages))): one for one in heard}.values()
+        self.expect_no_harm(pool, noise, [pool.site])
 
     def test_bad_datagrams_silence_no_alarm(self) -> None:
         # The faulty site has an upper node of its own, which may page because of it.

@@ -1,1 +1,21 @@
 ranpool_test(mutated_traffic ONE_THREAD ranpool::stage ranpool::planted)
+
+# The list of messages is read from the protocol's headers, so that no new one goes untested.
+file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.h)
+set(includes "")
+set(messages "")
+foreach(header ${headers})
+  file(READ ${header} text)
+  string(REGEX MATCHALL "struct [A-Za-z]+ {\n  static constexpr std::uint8_t kType" found "${text}")
+  if(found)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${header})
+    list(TRANSFORM found REPLACE "struct ([A-Za-z]+).*" "\\1")
+    list(APPEND messages ${found})
+    cmake_path(GET header FILENAME name)
+    string(APPEND includes "#include \"protocol/${name}\"\n")
+  endif()
+endforeach()
+list(JOIN messages ", " messages)
+file(CONFIGURE OUTPUT every_message.h CONTENT
+  "${includes}namespace ranpool::protocol {\nusing EveryMessage = std::tuple<${messages}>;\n}\n")
+target_include_directories(test_mutated_traffic SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

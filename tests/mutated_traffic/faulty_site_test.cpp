@@ -1,6 +1,8 @@
 // A whole pool, one of whose sites also sends every kind of message with extreme fields.
 #include <gtest/gtest.h>
 
+#include "every_message.h"
+#include "mutated_traffic/extreme_entries.h"
 #include "support/stage.h"
 
 namespace ranpool::fuzz {
@@ -19,6 +21,16 @@ protocol::Settings three_sites() {
 
 class FaultySite : public testing::TestWithParam<int> {
  protected:
+  explicit FaultySite(const protocol::Settings& settings = three_sites()) : stage(settings) {
+    stage.logging = false;
+    stage.start_all();
+    stage.run_until(millis(20));
+  }
+  /// `each_round` is called once for each block of the sites.
+  void expect_no_harm(const std::function<void()>& each_round = [] {});
+  /// Each is whole, so it gets as far as the reader of its fields.
+  void send_every_message(NodeId from);
+
   void make_extreme(MutableBytes bytes) {
     const std::size_t width = std::min<std::size_t>(1 << random() % 4, bytes.size());
     if (width == 0) return;
@@ -48,19 +60,10 @@ class FaultySite : public testing::TestWithParam<int> {
   }
 
   Random random{static_cast<std::uint64_t>(GetParam())};
-  fake::Stage stage{three_sites()};
+  fake::Stage stage;
 };
 
-TEST_P(FaultySite, StopsNoNodeAndCostsNoOtherSiteABlock) {
-  stage.logging = false;
-  stage.start_all();
-  stage.run_until(millis(20));
-  stage.passes = [&](const fake::Packet& packet, NodeId to) {
-    if (packet.envelope.from != kFaulty || packet.messages().empty()) return true;
-    for (int count = 0; count < 8; ++count)
-      stage.deliver(mutant_of(packet), to, static_cast<Nanos>(random() % (8 * stage.settings.fibre_delay)));
-    return true;
-  };
+void FaultySite::expect_no_harm(const std::function<void()>& each_round) {
   const UserId places = stage.settings.users_per_site();
   for (Seq seq = 0; seq < kBlocks; ++seq) {
     // So that it has a run to begin, and third copies to speak of.
@@ -69,6 +72,7 @@ TEST_P(FaultySite, StopsNoNodeAndCostsNoOtherSiteABlock) {
       fake::Cell& cell = stage.cell(site);
       cell.add(slot_at(stage.now()) + 4, site * places, cell.mark(site * places));
     }
+    each_round();
     stage.run_for(millis(5));
   }
   stage.run_for(millis(10));
@@ -82,10 +86,72 @@ TEST_P(FaultySite, StopsNoNodeAndCostsNoOtherSiteABlock) {
         << node.name();
     EXPECT_EQ(stage.host(node).host_lead, 0) << node.name();
   }
+}
+
+void FaultySite::send_every_message(NodeId from) {
+  const int site = kFaulty.index();
+  const Slot slot = slot_at(stage.now()) + 4;
+  const UserId user = site * stage.settings.users_per_site();
+  const fake::Role role{from, stage.host(from).life()};
+  std::vector receivers{NodeId::server(0), NodeId::server(1), NodeId::server(2)};
+  if (from == kFaulty) receivers.push_back(NodeId::upper(0));
+  for (const NodeId to : receivers) {
+    ExtremeEntries entries(random, stage.run(site), stage.run(0), stage.host(to).boot(), stage.now(), slot, site, user,
+                           stage.cell(site).mark(user));
+    const auto send = [&]<typename Entry>(const Entry& /*kind*/) {
+      const auto write = [&](protocol::Outbox& outbox) {
+        // Some count only after one of these, and some only alone.
+        if (from == kFaulty && random() % 2 == 0) {
+          to.kind() == NodeKind::kUpper ? outbox.add(protocol::RunContext{stage.run(site)})
+                                        : outbox.add(protocol::PlanHeader{.slot = slot, .pair = protocol::Placement(stage.settings).pair(site), .total = 1, .run = stage.run(site)});
+        }
+        entries.add_to<Entry>(outbox);
+      };
+      for (fake::Packet& packet : fake::compose(stage.settings, role, to, stage.now(), write)) {
+ packet.envelope.boot = stage.host(from).boot();
+        stage.deliver(packet, to, static_cast<Nanos>(random() % millis(5)));
+}
+    };
+    std::apply([&](const auto&... kind) { (send(kind), ...); }, protocol::EveryMessage{});
+  }
+}
+
+TEST_P(FaultySite, StopsNoNodeAndCostsNoOtherSiteABlock) {
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    if (packet.envelope.from != kFaulty || packet.messages().empty()) return true;
+    for (int count = 0; count < 8; ++count)
+      stage.deliver(mutant_of(packet), to, static_cast<Nanos>(random() % (8 * stage.settings.fibre_delay)));
+    return true;
+  };
+  expect_no_harm();
   EXPECT_GT(stage.counter(NodeId::upper(0), Counter::bad_messages), 0);
 }
 
+TEST_P(FaultySite, HarmsNobodyByAnyKindOfMessage) {
+  static_assert(std::tuple_size_v<protocol::EveryMessage> > 70);
+  expect_no_harm([&] { send_every_message(kFaulty); });
+  EXPECT_GT(stage.counter(NodeId::upper(0), Counter::bad_messages), kBlocks);
+}
+
+protocol::Settings three_dus() {
+  protocol::Settings settings = three_sites();
+  settings.uppers = settings.sites;
+  settings.dus = true;
+  return settings;
+}
+
+class FaultyDu : public FaultySite {
+ protected:
+  FaultyDu() : FaultySite(three_dus()) {}
+};
+
+TEST_P(FaultyDu, HarmsNobodyByAnyKindOfMessage) {
+  expect_no_harm([&] { send_every_message(NodeId::upper(kFaulty.index())); });
+  EXPECT_GT(stage.counter(NodeId::server(0), Counter::bad_messages), kBlocks);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultySite, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultyDu, testing::Range(0, 10));
 
 }  // namespace
 }  // namespace ranpool::fuzz
