@@ -95,6 +95,7 @@ class ClockCheck {
   void add_other_sites();
   void ask();
   void call_other_sites();
+  void confirm(Nanos asked, Nanos servers_lead);
   void on_pong(const node::Datagram& datagram, const Pong& pong);
   void note(const Witness& answer);
   bool has_long_been_unset() const { return rounds_unset_ * slot_start(wait_ticks_) >= kPatience; }
@@ -145,6 +146,7 @@ class ClockCheck {
   Slot wait_ticks_;
   Slot ticks_;
   Nanos asked_ = kNever;
+  Nanos behind_since_ = kNever;
   Nanos confirmed_at_ = kLongAgo;
   Nanos host_lead_ = kNever;  ///< as of the last look or step
   Nanos maybe_paused_ = 0;    ///< the host's steps ahead that were neither followed nor ruled out
