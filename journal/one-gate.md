@@ -33,7 +33,7 @@ A process that has just started knows no sender's newest. Its own clock tells it
 | A site moves the time | [S551](bugs/S551-one-site-moves-the-time.md) |
 | has refused samples decoded | [S557](bugs/S557-refused-samples-are-decoded.md) |
 | fills held memory; fills the arenas | [S558](bugs/S558-one-site-fills-held-memory.md), [T559](bugs/T559-soft-state-fills-a-shard.md) |
-| hides a queue | [S567](bugs/S567-one-site-hides-a-queue.md), open for a server with under three sites |
+| hides a queue | [S567](bugs/S567-one-site-hides-a-queue.md) |
 | holds up a drain | [H560](bugs/H560-a-site-holds-up-a-drain.md) |
 | grows the map; forces writes | [S553](bugs/S553-a-site-fills-the-store.md) |
 | unseats its upper node | [S552](bugs/S552-one-sites-term.md) |
@@ -54,3 +54,7 @@ These are arguments, and were not measured again.
 - **False marks and probes** raise pages, and silence none. They are about that site's own blocks and path, and a site that really lost a block would say the same.
 - **Evicting subkeys.** The cache is first in, first out, and larger than all that honest senders need. To make them derive each once more, a site must cause more derivations itself. So it at most doubles what the same packets cost with no key.
 - **A made-up folder** retires the site's real one, as any replacement does. The real site then exits, and says which file to remove.
+
+## Every kind of message
+
+The first seeded tests changed messages that they had overheard, and made up the other kinds with random lengths. So rare kinds seldom got past the check of their length. `mutated_traffic` now reads the list of kinds from the protocol's headers, and sends each whole, with every field at an edge or at a true value. It does so as a site and as a DU's upper node. That found nothing.

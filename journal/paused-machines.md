@@ -13,7 +13,7 @@ Only what lies outside the machine can refuse. `transmit` gives the radio the sl
 
 ## A round trip before each slot
 
-That cuts the stale slots to one. With `radio.may_pause`, a site pings two servers after each gate, and airs the next slot only if one has answered and is under a slot ahead. These figures are from a trial of the same rule:
+That cuts the stale slots to one. A guarded site pings two servers after each gate, and airs the next slot only if one has answered and is under a slot ahead. These figures are from a trial of the same rule:
 
 | Run | Without | With |
 | --- | --- | --- |
@@ -25,4 +25,23 @@ That cuts the stale slots to one. With `radio.may_pause`, a site pings two serve
 
 From 20 km of fibre an answer may not be back within a slot. The site then allows as many slots as the round trip takes, and that many can be stale.
 
-It is off by default. A site on a real machine would pay for nothing, and any stall of both servers for 300 us would blank a slot that had arrived. Its cost at true time was not measured.
+## Who pays for it
+
+Any stall of both servers for 300 us blanks a slot that had arrived. These runs had the guard at every site, by turns with none. The live ones had one site, on three cores of a host with a load of about 99 on 32.
+
+| Run | Without | With |
+| --- | --- | --- |
+| `sim-admit-link-dips`, simulated: blank slots | 3.0% | 6.1% |
+| `sim-admit-overload-both-ways`, simulated: uplink | 3,696 Mbit/s | 3,568 Mbit/s |
+| Live, stretched 10 times, five runs: blank slots | none | 0 to 0.64% |
+| Live at true time, five runs: blank slots | 40 to 71% | 50 to 78% |
+
+| Option | Verdict |
+| --- | --- |
+| A setting, off by default | built first, and deleted. The default was unsafe |
+| Every site | rejected. A real machine cannot be paused so, and would pay for nothing |
+| A site whose processor shows a hypervisor, unless the pool is on loopback | chosen. On loopback the servers are paused with it. A processor other than x86 counts as virtual |
+
+Simulations and sizing therefore stand for sites on real machines.
+
+**A wrong guess.** That the guard was ready to be the default. A site whose host's clock was 4 ms behind aired nothing at all, since so small an offset is never corrected. An offset of up to 20 ms is now accepted once it has lasted for 20 ms.

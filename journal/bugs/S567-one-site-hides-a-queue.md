@@ -1,6 +1,6 @@
 # S567: one site can hide a queue on the link from its owner
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that read 0.7.0 for places that act before a check.
 
@@ -8,8 +8,12 @@
 
 **Cause.** `LinkGovernor` goes by the quickest round trip of each slot, and sites report half of each.
 
-**Fix, in part.** A server's sites form three groups. One whose trips were over 125 us quicker than both others' in three of the last seven slots is left out. So one of three or more sites can hide a longer queue only for three slots at a time. It is open for a server that owns one or two sites. Two that differ look the same to it whether one lies or the other is stalled, so it needs other servers' word.
+**Fix.** A server's sites form three groups. One whose trips were over 125 us quicker than both others' in three of the last seven slots is left out. So one of three or more sites can hide a longer queue only for three slots at a time. Two sites that differ look the same to their owner whether one lies or the other is stalled. So the dealing tree also gathers the lowest and the highest site that report a queue. While those differ, a server with two sites leaves out the quicker in the same way.
 
-**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt`. `IsNotHiddenByOneOfAServersTwoSites` is marked.
+A server's only site can hide or invent a queue only in its own grants. In a pool of just two sites there is no third witness: the servers get the same datagrams whether one lies or the other's own path is slow.
+
+**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt` and `IsNotHiddenByOneOfAServersTwoSites`.
+
+**Cost.** Four bytes in each report and deal.
 
 **Tried.** The median of the three groups in every slot. Behind a queue plans come in bunches, so many slots had no median, and `sim-server-link-falls-on-time` had 92 late slots where 90 are allowed. With each group's last trip carried on, that passed, and one seed of `sim.LinkFall` still had three further late slots.

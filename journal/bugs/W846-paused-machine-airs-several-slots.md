@@ -8,6 +8,10 @@
 
 **Cause.** Both trust a clock that stood still. Only the slot or call that was under way is beyond help.
 
-**Fix, in part.** With `radio.may_pause`, a site airs each slot only after [an answer](../paused-machines.md) to a question that it asked since the last. It stays open without that setting, and for a paused upper node's calls, for which nothing was tried.
+**Fix, in part.** In a pool on several hosts, a site in a virtual machine airs each slot only after [an answer](../paused-machines.md) to a question that it asked since the last. That needs no setting.
 
-**Test.** `faults.machine_that_may_pause_airs_at_most_one_old_slot` and `ru.Paused.*`. `faults.paused_machine_is_told_nothing_and_airs_at_most_one_slot` is marked.
+It stays open for a site that is paused together with one of its servers, whose answer then shows nothing. To stay blank after each step of the host's clock would cost a second of downlink whenever all hosts step. It also stays open for a paused upper node's calls. That would take a look at the storage before each record, which was not tried.
+
+**Test.** `faults.paused_machine_is_told_nothing_and_airs_at_most_one_slot` and `ru.Paused.*`. `faults.machine_that_is_paused_with_the_whole_pool_airs_at_most_one_old_slot` is marked. The upper node's case has none.
+
+**Cost.** Two pings a slot, and [more blank slots](../paused-machines.md#who-pays-for-it) on a busy host.

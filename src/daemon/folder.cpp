@@ -3,8 +3,8 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "protocol/placement.h"
 #include "live/hypervisor.h"
+#include "protocol/placement.h"
 
 namespace ranpool::daemon {
 

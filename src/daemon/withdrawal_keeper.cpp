@@ -34,8 +34,7 @@ WithdrawalKeeper::WithdrawalKeeper(const std::filesystem::path& folder, ops::Key
     tried.wait_until(end);
   }
   if (!keys_.are_known)
-    news_.post(
-        {false, "it ignores the sites until the map's store or a peer has said which keys are revoked"});
+    news_.post({false, "it serves no site until the map's store or a peer has said which keys are revoked"});
 }
 
 bool WithdrawalKeeper::learn(MapStore& store, MapStore::Stored& stored, const std::stop_token& stop) try {

@@ -197,7 +197,8 @@ bool ClockCheck::on_datagram(const node::Datagram& datagram) {
 
 void ClockCheck::confirm(Nanos asked, Nanos servers_lead) {
   behind_since_ = servers_lead < kSlotTime ? kNever : std::min(behind_since_, asked);
-  // An offset that lasts, and is too small to be corrected, is the host's error. It must not end the downlink.
+  // An offset that lasts, and is too small to be corrected, is the host's error. It must not end the
+  // downlink.
   if (behind_since_ == kNever || (is_near(servers_lead) && asked - kNear >= behind_since_))
     confirmed_at_ = std::max(confirmed_at_, asked);
 }

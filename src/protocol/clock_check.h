@@ -63,7 +63,7 @@ class ClockCheck {
   /// How late it may be at this instant. A host's clock that is stepped ahead may be making up for a pause
   /// that no other clock of its machine saw, so it is believed until peers have said otherwise.
   Nanos latest_time() const;
-  /// When the newest ping was sent whose answer showed a server to be under a slot ahead.
+  /// When the newest ping was sent whose answer showed a server to be under a slot ahead, or steadily near.
   Nanos confirmed_at() const { return confirmed_at_; }
 
  private:

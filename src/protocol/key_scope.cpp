@@ -94,10 +94,12 @@ bool learn(Context& context, node::Revocations& revocations, Bytes sites) {
 
 }  // namespace
 
+bool KeyScope::knows_revocations() const { return revocations_ == nullptr || revocations_->are_known; }
+
 bool KeyScope::covers(Context& context, const node::Datagram& datagram) const {
   const NodeId from = datagram.envelope.from;
   if (context.settings.has_master(from)) return true;
-  if (revocations_ != nullptr && !revocations_->are_known) return false;
+  if (!knows_revocations()) return from.kind() == NodeKind::kSite && context.self.kind() == NodeKind::kServer;
   if (from.kind() == NodeKind::kSite || context.self.kind() == NodeKind::kSite ||
       is_of_own_site(context.settings, datagram, context.now))
     return true;

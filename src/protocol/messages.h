@@ -289,7 +289,8 @@ struct QueuedSites {
     return {static_cast<std::uint16_t>(site + 1), static_cast<std::uint16_t>(UINT16_MAX - site)};
   }
   constexpr QueuedSites with(QueuedSites other) const {
-    return {std::max(above_highest, other.above_highest), std::max(inverse_of_lowest, other.inverse_of_lowest)};
+    return {std::max(above_highest, other.above_highest),
+            std::max(inverse_of_lowest, other.inverse_of_lowest)};
   }
   constexpr bool are_several() const { return above_highest - 1 > UINT16_MAX - inverse_of_lowest; }
   constexpr auto fields() { return std::tie(above_highest, inverse_of_lowest); }

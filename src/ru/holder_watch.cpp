@@ -52,7 +52,9 @@ void HolderWatch::tick(protocol::Pair pair) {
     return now_ >= its.heard + kSilence && now_ < its.heard + kSilence + kSlotsPerRound;
   });
   // What the upper node wants goes first.
-  if (!has_doubts_ || recaller_.is_busy() || !is_heard(pair.owner)) return;
+  if (!has_doubts_ || recaller_.is_busy()) return;
+  // Also of a silent owner, since only a site that asks moves to a server that cannot acknowledge.
+  if (std::ranges::none_of(servers_, [&](const Server& its) { return now_ < its.heard + kSilence; })) return;
   int asked = 0;
   has_doubts_ = false;
   kept_.visit_by_age([&](KeptSamples::Block& block) {

@@ -38,7 +38,7 @@ class Warrants {
 
   /// Whether the store or the upper node has told this life, and either is still in touch. An earlier one may
   /// have promised to refuse it.
-  bool knows(int site) const { return lease_.covers(site); }
+  bool knows(int site) const { return context_.key_scope.knows_revocations() && lease_.covers(site); }
   bool is_joining() const { return lease_.is_joining(); }
   /// What the run needs. None has the highest number.
   Number least(int site, RunId run) const {

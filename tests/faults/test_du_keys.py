@@ -8,7 +8,7 @@ from harness import TIME_SCALE, FaultTest, Pool, now
 from harness.keys import STEPS, copy_to, give_own_keys, keys, rejected
 from harness.peer import FaultySite, Message
 
-WARRANT, PETITION, MOST = 145, 222, 2**32 - 1
+CENSUS, PETITION, MOST = 130, 222, 2**32 - 1
 Book = dict[str, Any]
 
 
@@ -152,7 +152,7 @@ class DuKeys(FaultTest):
         def has_raised_it() -> bool:
             for server in pool.servers:
                 for number in MOST, highest & ~1:
-                    faulty.send(server, (WARRANT, struct.pack(">HII", 1, number, MOST)))
+                    faulty.send(server, (CENSUS, struct.pack(">HQII?I", 1, 1, 0, number, False, MOST)))
                     faulty.send(server, petition(pool, site.name, number=number, warrant=number))
             return bool(book_of(pool)["turns"][site.name]["number"] >= highest & ~1)
 

@@ -184,6 +184,34 @@ class ThirdCopy(FaultTest):
         pool.start()
         pool.judge()
 
+    def return_before_the_store_and_the_upper_node(self, first_server: int) -> None:
+        pool = self.serving(Pool(servers=2 + max(first_server, 1), etcd=True))
+        pool.quiet()
+        pool.until_synced()
+        pool.allow(0.02)
+        pool.power_off(pool.upper)
+        synced = pool.site.count("pass")
+        pool.site.turn(load=0.3)
+        pool.serve()
+        heal = pool.cut_from_etcd(*pool.nodes)
+        pool.destroy(*pool.servers)
+        back = pool.servers[first_server:]
+        pool.start(*back)
+        pool.expect(
+            "two servers hold each block again",
+            lambda: sum(one.metric("held_blocks") for one in back) >= 2 * (pool.site.count("pass") - synced),
+        )
+        pool.power_off(pool.site)
+        heal()
+        pool.start()
+        pool.judge(may_alarm=True)
+
+    def test_servers_that_return_before_the_store_take_the_third_copies(self) -> None:
+        self.return_before_the_store_and_the_upper_node(0)
+
+    def test_other_servers_that_return_before_the_store_take_the_third_copies(self) -> None:
+        self.return_before_the_store_and_the_upper_node(2)
+
     def test_faded_ues_fill_a_small_third_copy(self) -> None:
         pool = self.use(Pool(settings={"radio.kept_mb": 1, "carrier.users": 8}))
         pool.site.turn(prbs=48, mcs=20, snr_db=30, fades=0, processes=1)

@@ -137,6 +137,17 @@ class UnprovenExceptions(FaultTest):
         since = now()
         pool.expect("it airs on", lambda: pool.site.count("air", since=since) > 200)
 
+    @open_bug("W846")
+    def test_machine_that_is_paused_with_the_whole_pool_airs_at_most_one_old_slot(self) -> None:
+        pool = self.serving(Pool(one_host=True))
+        pool.pause(*pool.nodes)
+        began, before = now(), pool.site.count("air")
+        pool.allow(0.1)
+        pool.site.host.set_clock(0, now() - began)
+        pool.resume(*pool.nodes)
+        pool.allow(0.05)
+        self.assertLessEqual(len({air.slot for air in pool.site.records("air")[before:]}), 1)
+
     def pause_with_all_clocks(self, pool: Pool) -> None:
         site, frozen = pool.site, 0.0
         for _ in range(5):

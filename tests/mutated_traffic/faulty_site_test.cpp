@@ -96,21 +96,25 @@ void FaultySite::send_every_message(NodeId from) {
   std::vector receivers{NodeId::server(0), NodeId::server(1), NodeId::server(2)};
   if (from == kFaulty) receivers.push_back(NodeId::upper(0));
   for (const NodeId to : receivers) {
-    ExtremeEntries entries(random, stage.run(site), stage.run(0), stage.host(to).boot(), stage.now(), slot, site, user,
-                           stage.cell(site).mark(user));
+    ExtremeEntries entries(random, stage.run(site), stage.run(0), stage.host(to).boot(), stage.now(), slot,
+                           site, user, stage.cell(site).mark(user));
     const auto send = [&]<typename Entry>(const Entry& /*kind*/) {
       const auto write = [&](protocol::Outbox& outbox) {
         // Some count only after one of these, and some only alone.
         if (from == kFaulty && random() % 2 == 0) {
-          to.kind() == NodeKind::kUpper ? outbox.add(protocol::RunContext{stage.run(site)})
-                                        : outbox.add(protocol::PlanHeader{.slot = slot, .pair = protocol::Placement(stage.settings).pair(site), .total = 1, .run = stage.run(site)});
+          to.kind() == NodeKind::kUpper
+              ? outbox.add(protocol::RunContext{stage.run(site)})
+              : outbox.add(protocol::PlanHeader{.slot = slot,
+                                                .pair = protocol::Placement(stage.settings).pair(site),
+                                                .total = 1,
+                                                .run = stage.run(site)});
         }
         entries.add_to<Entry>(outbox);
       };
       for (fake::Packet& packet : fake::compose(stage.settings, role, to, stage.now(), write)) {
- packet.envelope.boot = stage.host(from).boot();
+        packet.envelope.boot = stage.host(from).boot();
         stage.deliver(packet, to, static_cast<Nanos>(random() % millis(5)));
-}
+      }
     };
     std::apply([&](const auto&... kind) { (send(kind), ...); }, protocol::EveryMessage{});
   }

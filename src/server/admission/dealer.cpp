@@ -107,7 +107,7 @@ void add_report(LinkReport& sum, const LinkReport& report) {
               std::max(sum.news.stretch, report.news.stretch),
               std::max(sum.news.needed, report.news.needed),
               std::max(sum.news.barred, report.news.barred),
- sum.news.queued.with(report.news.queued)};
+              sum.news.queued.with(report.news.queued)};
 }
 
 void Dealer::close(Table& table, int tier) {

@@ -71,7 +71,7 @@ class RoundTrips {
   };
   struct alignas(64) Page {
     std::array<SlotCounter, kGroups> promptness;  ///< SlotCounter::kMost, less the trip
-    SlotCounter above_highest;  ///< these two as in protocol::QueuedSites
+    SlotCounter above_highest;                    ///< these two as in protocol::QueuedSites
     SlotCounter inverse_of_lowest;
   };
   struct Members {
