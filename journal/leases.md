@@ -12,6 +12,7 @@
 **The rules.**
 
 - A shard serves a site for 900 ms after it last heard that site's upper node, or after it asked for a read of the store that has succeeded. It asks a silent upper node after 150 ms, and the store after 250 ms and as often again.
+- With shared storage, only [a renewal for that site](recorded-starts.md#renewals) counts as hearing its upper node.
 - A store that is behind the map that the server knows renews nothing.
 - While servers of two domains are silent, orphans end no sooner than 950 ms after the store has the withdrawal.
 - An `accept` first withdraws a silent run's warrant. While two domains are silent or replaced, the page stands for those 950 ms.

@@ -20,7 +20,15 @@ Then all three are destroyed. In C they were destroyed when the cut began, and a
 
 If they are reconnected first, their blocks come as recovered, even after a settled end: in C that end was right. A store that has gone back, and a replaced upper node that cannot reach the store, tell the servers what they would tell them in A, so they count as a cut.
 
-**Verdict: fails.** The three could refuse in both A and B, by the lease that is named above. [A lease](leases.md) has mended [L840](bugs/L840-given-up-site-is-served-beyond-a-cut.md). The rest is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md) and [L1004](bugs/L1004-former-upper-node-renews-leases.md). An upper node also renews that lease, which trades those bugs for service while the store is away.
+**Verdict: fails.** The three could refuse in both A and B, by the lease that is named above. [A lease](leases.md) has mended [L840](bugs/L840-given-up-site-is-served-beyond-a-cut.md). [L1004](bugs/L1004-former-upper-node-renews-leases.md) is mended too. The next section has the rest.
+
+## A replaced pool that runs on
+
+In history A only the store is down. In B every node was cut from the store and replaced, the operator has accepted the page, and the old hosts run on together. They receive the same in both. A single fault must not stop the uplink, so they acknowledge in A for any length of time, and so they do in B.
+
+In C the old hosts were destroyed at the cut. In B they are destroyed at any later time. The new nodes receive the same in both for ever. So a pool that pages for B's last blocks can never clear its page in C.
+
+No second model has judged this yet. It is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
 
 ## A second host of a server that nobody who is left has heard
 
@@ -28,7 +36,7 @@ In history A a site and server 1 lose power and their disks, while server 0 runs
 
 The site could refuse every boot that the ledger has not recorded. But to the site, B is a restart of server 0 while the upper node is away, and service needs that ACK.
 
-**Verdict: fails.** Its last paragraph names a refusal that rules B out. This is open as [L841](bugs/L841-unheard-twin-of-a-server.md).
+**Verdict: fails.** Its last paragraph names a refusal that rules B out. This is mended as [L841](bugs/L841-unheard-twin-of-a-server.md).
 
 ## A site's host goes back with its memory
 
@@ -36,7 +44,7 @@ In history A a site's virtual machine is paused, both holders lose their disks, 
 
 State that is put back as files is [told apart](bugs/L406-old-state-serves-at-once.md).
 
-**Verdict: fails.** The histories are alike, but they need no different answers. Two domains have failed in A, and a pool that cannot know may page. It could also refuse B's ACKs while the upper node is away. This is open as [L842](bugs/L842-snapshot-of-a-sites-memory.md).
+**Verdict: fails.** The histories are alike, but they need no different answers. Two domains have failed in A, and a pool that cannot know may page. It could also refuse B's ACKs while the upper node is away. A pause now pages. A snapshot of a crashed site is open as [L842](bugs/L842-snapshot-of-a-sites-memory.md), since its history A is a crash of the whole pool.
 
 ## An end whose ledger was given up
 

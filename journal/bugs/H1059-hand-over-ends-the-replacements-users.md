@@ -1,6 +1,6 @@
 # H1059: a replaced site that hands over ends the users of its replacement
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fix of [L849](L849-site-whose-name-has-moved.md).
 
@@ -8,8 +8,8 @@
 
 **Cause.** By reading: a site can hand over only as the ledger's present run, so it displaces its replacement's. Before L849's fix, that took the old address.
 
-**Fix.** None yet. L849 lost blocks, so its fix stays.
+**Fix.** The upper node no longer records a retired host's run. It tells that run that it is replaced. The site then ends its own users, which makes their acknowledged blocks strays, and leaves once those are confirmed. The replacement's users end only if a stray is of their own generation, as after a restore of the ledger.
 
-**Test.** `faults.site_that_hands_over_ends_no_user_of_its_replacement` is marked.
+**Test.** `faults.site_that_hands_over_ends_no_user_of_its_replacement`.
 
-**Tried.** On paper. The site cannot tell whether its copies are the last. The upper node should take a retired run's copies without recording that run.
+**Cost.** None is new. The replacement is still off the air while the old host has the address.

@@ -1,6 +1,6 @@
 # H1420: a host that never reached the store retires its replacement
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fixes for 0.7.1 on the real programs.
 
@@ -8,6 +8,12 @@
 
 **Cause.** By reading. `TurnKeeper::place` orders a node's folders by when they reach the store. One that is neither entered nor retired passes for the newest, and retires the entered one. [H851](H851-forgotten-host-retires-its-replacement.md) and [H904](H904-restored-store-lets-the-old-host-win.md) mended that for folders which the store had forgotten, but it has never seen this one.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** A server enters its folder together with the pool's time at which it first ran from it. That is the pool's time now, less its own uptime, so its host's clock does not count. An unknown folder that began before the entered one retires itself. A server that has served for a second unentered keeps that time in `NODE.folders`, for its next boot. If the entered folder seems to begin in the future, the times are not compared.
 
-**Test.** `faults.host_that_never_reached_the_store_returns_beside_its_replacement` is marked.
+A host that restarts before it has served for a second still passes for a new one.
+
+**Tried.** Comparing the life in which an upper node first let the host serve. The test still failed in most runs, since its old host is often unplugged before it has heard anybody.
+
+**Test.** `faults.host_that_never_reached_the_store_returns_beside_its_replacement`. `TurnsTest.AHostThatServedUnenteredAndHasRebootedRetiresNobody` and `AHostWhoseClockIsBehindStillReplacesAnother` cover the edges.
+
+**Cost.** One more field for each server in the store.

@@ -1,6 +1,6 @@
 # L1004: an upper node that has lost a site renews its leases
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested [the lease](../leases.md) on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** To that side, the split looks like an outage of the store and of the other nodes. So its upper node goes on renewing the servers' leases.
 
-**Fix.** None.
+**Fix.** With shared storage, only a `Renewal` for that very site renews a lease. An upper node sends one only for a site that it serves. Either the server hears all other upper nodes, or the node has confirmed its claim within 400 ms. It does that by a read of the store, or else by a synced write to the ledger. A node that takes a site waits those 400 ms more for the leases. [Recorded starts](../recorded-starts.md) has the options.
 
-**Tried on paper.** With shared storage, a server that misses another upper node could need the store for its lease. The uplink would then stop while the store and any one upper node are away, for sites that are served whole today. There was no time to build and search that.
+**Test.** `faults.page_is_accepted_for_a_site_that_is_cut_off_with_its_upper_node` and `faults.page_is_accepted_for_a_site_whose_upper_node_is_cut_from_its_storage_too`. `faults.site_is_served_while_the_store_and_another_upper_node_are_away` guards the service.
 
-**Test.** `faults.page_is_accepted_for_a_site_that_is_cut_off_with_its_upper_node`, which is marked.
+**Cost.** Five reads a second by each upper node while another is away. The uplink stops after about a second if the store, the storage and an upper node are all away.

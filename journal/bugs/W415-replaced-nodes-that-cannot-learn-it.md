@@ -1,25 +1,20 @@
 # W415: replaced nodes that cannot learn it bring a block after a settled end
 
-**Status:** open
+**Status:** open for a replaced upper node that runs on, and otherwise mended
 
 **Found by** the search (`--kinds ledger`).
 
 **How it showed.** Two hosts run under one name on the two sides of a cut, and a block comes as recovered after its user's settled end.
 
-| Seeds | What happens | State |
+| Seeds | What happened | What mended it |
 | --- | --- | --- |
-| 79112674, 81004869, 81013509, 81034357, 81035537 | The roll moves to a server's new host while the site still uses the old one | They pass now |
-| 79115352 | A replaced upper node ends a user, and its ledger is adopted again | It passes now |
-| 81033545, 81057060 | Two servers' old hosts serve a site's old host | Open |
-| 81031148 | The same with copies of their disks, and the hosts are then destroyed. Nothing pages | Open |
-| 81064485, 81082390 | An upper node that is cut from the store takes a site for removed, and ends its new users. A copy of it serves them meanwhile | Open |
+| 79112674, 81004869, 81013509, 81034357, 81035537 | The roll moves to a server's new host while the site still uses the old one | The site refuses an earlier life than the roll's, also after its crash. A run without its warrant gets no new roll |
+| 79115352 | A replaced upper node ends a user, and its ledger is adopted again | An earlier fix |
+| 81033545, 81057060, 81031148, 91530263 | Two servers and a site each have two hosts | [Recorded starts](../recorded-starts.md) |
+| 81064485, 81082390 | An upper node that is cut from the store takes a site for removed, and ends its new users. A copy of it serves them meanwhile | Users that no run of the ledger has end only after a new turn and a census |
 
-Only 81064485 was traced. The other rows are read from the schedules' events.
+**What is left.** A replaced upper node that cannot reach the store renews the leases of the servers beside it, and permits their new starts. An `accept` therefore does not stop that side, and its destruction raises no second page. [No pool can avoid that](../what-no-pool-can-tell.md#a-replaced-pool-that-runs-on) unless an outage of the store stops the uplink. By reading, a second host that only that node has permitted can also bring a block after a settled end. No schedule has shown it.
 
-**Cause.** An old host serves until [its lease](../leases.md) ends, and an old upper node renews that lease. The roll and settled ends do not wait for it.
+**Left to try.** A page that is accepted while two domains are silent could fire again when they are removed or come back empty. That would narrow the case, and cannot close it. It was not built.
 
-**Fix, in part.** A roll tells the site each server's boot, and the site takes no ACK from a server that it hears in a boot which the roll has left behind. A site that missed that roll, or has restarted since, does not know.
-
-**Tried on paper.** Waiting out the lease before the roll moves, and a lease from the store alone. [Leases](../leases.md) has their prices.
-
-**Test.** `search.Seeds/ReplacedNodesServeEachOther.*` and `tests/search/fixed/former-boot-*.yaml` for the part that is mended. `search.Search.ASettledEndIsFinalThoughEachServerHasTwoHosts` is marked as open.
+**Test.** `search.Search.ASettledEndIsFinalThoughEachServerHasTwoHosts`, `search.Seeds/ReplacedNodesServeEachOther.*`, and `former-boot-*` and `users-of-another-ledger-*` in `tests/search/fixed`. `search.Search.AnAcceptCoversNoLaterAckOfAReplacedPool` is marked as open.

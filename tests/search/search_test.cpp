@@ -397,6 +397,15 @@ TEST(Search, ASettledEndIsFinalThoughEachServerHasTwoHosts) {
   expect_none_fails("two-hosts-of-each-server.yaml", 0, 48);
 }
 
+TEST(Search, AnAcceptCoversNoLaterAckOfAReplacedPool) {
+  const std::optional<Failure> failure = first_failure("open/replaced-pool-serves-on.yaml", 0, 1);
+  if (failure) {
+    EXPECT_EQ(failure->headline, "lost a block in silence");
+  }
+  const test::OpenBug open_bug("W415");
+  EXPECT_FALSE(failure);
+}
+
 TEST(Search, ALossPagesThoughAServersOtherHostHeldTheBlocks) {
   expect_none_fails("old-host-holds-the-last-blocks.yaml", 0, 48);
 }
