@@ -38,6 +38,9 @@ class CostScale {
     return std::min(std::max(mean(), std::ranges::min(last_slots_) / kNoise), kSlowest);
   }
 
+  /// From 0 to 1, which it is once `value` rests on a slot's worth of one core's jobs.
+  double evidence() const { return std::clamp((recent_.by_table - kPrior) / kSlotTime, 0.0, 1.0); }
+
   void add(const JobTimes& times) {
     for (JobTimes* sum : {&recent_, &slot_}) {
       sum->spent += times.spent;

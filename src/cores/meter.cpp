@@ -1,5 +1,7 @@
 #include "cores/meter.h"
 
+#include <cmath>
+
 namespace ranpool::cores {
 namespace {
 
@@ -26,6 +28,9 @@ constexpr double kCloseCall = 0.85;
 constexpr double kCautionStep = 0.2;
 constexpr double kMostCaution = 0.3;
 constexpr double kCautionSlots = 256;
+// The share of its rates that a host hands out until jobs have shown its speed. Four slots are granted before
+// the first job ends, and a cold host can take four times as long as the tables say.
+constexpr double kUnmeasuredUse = 0.25;
 // The packets' price remembers this many slots. It starts at the table's, which weighs as much as this in
 // each.
 constexpr double kPriceSlots = 128;
@@ -74,8 +79,9 @@ void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos r
   heartbeats_.measure(elapsed, books_.heartbeats.load(kRelaxed), 0);
   unbooked_.set(static_cast<Nanos>((shard_.cores + readers_.cores) * kSlotTime));
 
+  const double trust = measured.may_be_slower ? std::lerp(kUnmeasuredUse, 1.0, scale_.evidence()) : 1;
   const auto rate_of = [&](double cores, double unbooked) {
-    return std::max(cores - unbooked, cores * kLeastUse) / scale() * (1 - caution_);
+    return std::max(cores - unbooked, cores * kLeastUse) / scale() * (1 - caution_) * trust;
   };
   shard_rate_ = rate_of(kShardUse, shard_.cores);
   double unbooked = real(books_.unbooked.load(kRelaxed)) / kSlotTime + heartbeats_.cores;

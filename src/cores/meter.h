@@ -12,6 +12,7 @@ struct Measurements {
   Nanos shortest_wait = kNever;  ///< of a plan, in its queue
   double latest_result = 0;      ///< of a block that it granted, as a share of the window
   Nanos readers = 0;             ///< as `overhead`: what other cores have spent on reading its queue
+  bool may_be_slower = false;    ///< than the tables say, unlike a simulated host
 };
 
 /// Learns how much of the cost tables' work the host's cores, and one shard's core, do in a nanosecond.

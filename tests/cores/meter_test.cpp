@@ -20,6 +20,21 @@ TEST(Meter, HoldsBackSomeOfTheCoresForAWhileAfterResultsThatWereNearlyLate) {
   EXPECT_NEAR(rate_after(5000, 0.7) / calm, 1, 0.01);
 }
 
+TEST(Meter, NeverHandsOutMoreThanASlowHostCanDoThoughNoJobHasShownItsSpeed) {
+  Books books(16, 2, 1);
+  Meter meter(books, 4, 1);
+  Slot slot = 0;
+  const auto rate_after = [&](int slots, JobTimes jobs) {
+    while (slots-- > 0) meter.tick(slot_start(++slot), {.jobs = jobs, .may_be_slower = true}, 0, 0, 0);
+    return meter.host_rate();
+  };
+  const double at_the_start = rate_after(100, {});
+  const double measured = rate_after(500, {.spent = 3 * kSlotTime, .by_table = kSlotTime});
+  EXPECT_GT(measured, 1.1) << "four cores at a third of the tables' speed";
+  EXPECT_LE(at_the_start, measured);
+  EXPECT_LE(rate_after(5000, {}), measured) << "after a pause";
+}
+
 TEST(Meter, LearnsThatPacketsAreCheaperThanTheTableAndForgetsItAgain) {
   constexpr Nanos kByTable = micros(200);
   Books books(16, 2, 1);

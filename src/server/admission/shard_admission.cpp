@@ -38,6 +38,8 @@ Nanos ShardAdmission::deal() {
 void ShardAdmission::tick() {
   measured_.overhead = context_.host.overhead_time();
   measured_.readers = context_.host.readers_time();
+  // A host prefaults if it runs on real cores of its own, where the tables are only a first guess.
+  measured_.may_be_slower = context_.host.prefault();
   if (policy_->tick(context_.now, std::exchange(measured_, {})) && context_.shard == 0)
     context_.count(node::Counter::link_cuts);
   scale_ = policy_->scale();
