@@ -68,7 +68,7 @@ class LdpcPhy final : public Phy {
           .max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations,
           .needs_parity = decoding.needs_parity};
       const std::span heard = std::span(receptions).first(decoding.reception_count);
-      return receiver_.decode(heard, code_block, *decoder_, options, block).passed;
+      return receiver_.decode(heard, code_block, *decoder_, options, block, decoding.has_longer_check).passed;
     };
     // A lone code block has the estimates to itself, so it may make them again.
     const auto finds_false_antenna = [&] {

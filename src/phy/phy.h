@@ -46,6 +46,8 @@ struct Decoding {
   bool is_patient = false;
   /// LDPC: a code block passes only if its parity checks hold too. For blocks with no check but their CRCs.
   bool needs_parity = false;
+  /// LDPC: the caller has a check of its own that a misread block fails, so nr::AlignmentCheck is left out.
+  bool has_longer_check = false;
   /// `scratch_bytes` long, 64-byte aligned garbage: for channel estimates and the like.
   std::uint8_t* scratch = nullptr;
   /// Set by `prepare`: that of the newest reception, on a data element, with the antennas combined. Not a

@@ -71,6 +71,7 @@ Nanos DecodeJob::prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* 
   runs.copy_to(attempt.slot, symbols);
   decoding.receptions[decoding.reception_count - 1].data = symbols;
   decoding.scratch = memory;
+  decoding.has_longer_check = check == protocol::BlockCheck::kPool;
   return phy.prepare(decoding);
 }
 

@@ -13,6 +13,23 @@ using Fate = MisreadLink::Fate;
 
 constexpr std::array kSparse = {Content::kPadding, Content::kPacket, Content::kOneByte};
 
+std::vector<MisreadLink::Transmission> in_four_versions(MisreadLink::Transmission one) {
+  std::vector<MisreadLink::Transmission> all;
+  for (const int version : {0, 2, 3, 1}) {
+    one.told.rv_index = version;
+    if (one.taken_for) one.taken_for->rv_index = version;
+    all.push_back(one);
+  }
+  return all;
+}
+
+std::vector<std::uint8_t> with_a_crc_of_zeros(MisreadLink& link, const nr::PuschPdu& pdu) {
+  const nr::Crc kind = nr::make_format(pdu).crc;
+  std::vector<std::uint8_t> block = link.draw_block(pdu, Content::kPadding);
+  nr::write_crc(kind, nr::crc(kind, Bytes(block).first(3)), &block[3]);
+  return block;
+}
+
 /// By modulation.
 class MisreadUci : public testing::TestWithParam<int> {
  protected:
@@ -87,12 +104,71 @@ TEST(Misread, ABlockPassesThoughItsCrcAndItsLastCodeBlockAreZeros) {
   MisreadLink link(1);
   for (const int prbs : {2, 8, 100}) {
     for (const nr::Mcs mcs : nr::kMcsTable) {
-      const MisreadLink::Transmission sent{pusch_of(prbs, mcs), {}};
-      const nr::Crc kind = nr::make_format(sent.told).crc;
-      std::vector<std::uint8_t> block = link.draw_block(sent.told, Content::kPadding);
-      nr::write_crc(kind, nr::crc(kind, Bytes(block).first(3)), &block[3]);
-      EXPECT_EQ(link.send(block, {&sent, 1}, 35, false), Fate::kRight) << prbs << " PRBs at " << mcs.rate;
+      std::vector<MisreadLink::Transmission> sent(2, {pusch_of(prbs, mcs), {}});
+      sent[1].told.rv_index = 2;
+      // A lone code block of that form needs two redundancy versions.
+      if (nr::make_format(sent[0].told).code_blocks > 1) sent.pop_back();
+      EXPECT_EQ(link.send(with_a_crc_of_zeros(link, sent[0].told), sent, 35, false), Fate::kRight)
+          << prbs << " PRBs at " << mcs.rate;
     }
+  }
+}
+
+TEST(Misread, ABlockWithALongerCheckNeedsNoSecondVersion) {
+  MisreadLink link(1, true);
+  const MisreadLink::Transmission sent{pusch_of(10, nr::kMcsTable[4]), {}};
+  EXPECT_EQ(link.send(with_a_crc_of_zeros(link, sent.told), {&sent, 1}, 35, false), Fate::kRight);
+}
+
+TEST(Misread, ABlockWhoseCrcIsZerosDoesNotPassShifted) {
+  MisreadLink link(1);
+  const auto sent = in_four_versions({pusch_of(10, nr::kMcsTable[4]), {.g_csi1 = 2}});
+  for (int block = 0; block < 100; ++block)
+    EXPECT_NE(link.send(with_a_crc_of_zeros(link, sent[0].told), sent, 20, false), Fate::kWrong);
+}
+
+TEST(Misread, AnotherSizeWithAnotherUciPassesNoWrongBlock) {
+  MisreadLink link(1);
+  int wrong = 0;
+  for (int block = 0; block < 3000; ++block) {
+    const nr::PuschPdu told = pusch_of(link.draw(4, 34), nr::kMcsTable[link.draw(2, 4)]);
+    nr::PuschPdu taken = told;
+    const int cut = link.draw(2, 16);
+    taken.tb_size -= cut;
+    const auto sent =
+        in_four_versions({told, {.g_csi1 = 8 * cut * link.draw(1, 2) + 2 * link.draw(-1, 1)}, taken});
+    if (link.send(link.draw_block(told, Content::kPadding), sent, link.draw(3, 25), false) == Fate::kWrong)
+      ++wrong;
+  }
+  EXPECT_EQ(wrong, 0);
+}
+
+TEST(Misread, APaddedBlockDoesNotPassShiftedThoughItHasOnesAtItsColumnsEdges) {
+  MisreadLink link(1);
+  int wrong = 0;
+  for (int block = 0; block < 3000; ++block) {
+    nr::PuschPdu told = pusch_of(link.draw(1, 24), nr::kMcsTable[link.draw(0, 4)]);
+    told.uci = {4, 2, 0, 0, 0};
+    std::vector<std::uint8_t> bytes(told.tb_size, 0xFF);
+    bytes[0] = 0x3F;
+    if (link.send(bytes, in_four_versions({told, {}}), link.draw(5, 30), false) == Fate::kWrong) ++wrong;
+  }
+  EXPECT_EQ(wrong, 0);
+}
+
+/// Its UCI reaches its last symbol, so it has more layouts than are tried.
+TEST(Misread, APaddedBlockOfTwoSymbolsPassesRightOrNotAtAll) {
+  MisreadLink link(1);
+  for (int block = 0; block < 600; ++block) {
+    const nr::PuschPdu pdu =
+        pusch_of(link.draw(60, 160), nr::kMcsTable[link.draw(0, 4)], [](nr::PuschPdu& two) {
+          two.nr_of_symbols = 2;
+          two.dmrs_symb_pos = 1;
+        });
+    const bool differs = block % 4 != 0;
+    const Fate fate = link.send(link.draw_block(pdu, kSparse[block % kSparse.size()]),
+                                in_four_versions(link.draw_uci(pdu, differs)), link.draw(10, 25), false);
+    EXPECT_TRUE(fate == Fate::kRight || (differs && fate == Fate::kFailed)) << block << " " << differs;
   }
 }
 

@@ -20,7 +20,10 @@ class MisreadLink {
     std::optional<nr::PuschPdu> taken_for = std::nullopt;
   };
 
-  explicit MisreadLink(std::uint64_t seed) : random_(seed), noise_(1 << 16) {
+  explicit MisreadLink(std::uint64_t seed, bool has_longer_check = false)
+      : random_(seed),
+        noise_(1 << 16),
+        with_parity_({.decoding = {.needs_parity = true}, .has_longer_check = has_longer_check}) {
     std::ranges::generate(noise_, [&] { return std::normal_distribution<float>()(random_); });
   }
 
@@ -130,7 +133,7 @@ class MisreadLink {
   std::vector<float> noise_;
   phy::Transmitter transmitter_;
   /// As a server decodes standard blocks of one code block, and of several.
-  phy::VectorPlayer with_parity_{{.decoding = {.needs_parity = true}}};
+  phy::VectorPlayer with_parity_;
   phy::VectorPlayer by_crcs_{{}};
 };
 

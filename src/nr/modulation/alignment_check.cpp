@@ -1,7 +1,9 @@
 #include "nr/modulation/alignment_check.h"
 
 #include <algorithm>
+#include <climits>
 #include <cmath>
+#include <numeric>
 
 #include "nr/coding/circular_buffer.h"
 #include "nr/coding/crc.h"
@@ -16,6 +18,10 @@ constexpr int kClearLead = static_cast<int>(12 * kLlrScale);
 constexpr int kFullLead = 16 * kClearLead;
 /// In resource elements. Any change of the UCI can shift a block this far.
 constexpr int kNear = 3;
+/// The elements of UCI that may be laid out for one block's rivals. Each layout counts for 64 more.
+constexpr int kMostLaidOut = 8'000;
+/// The parts of a transmission, each of which is in step if two of its planes fit.
+constexpr int kStretches = 4;
 
 using Message = std::array<std::uint8_t, kMaxCodeBlockBits / 8>;
 using Heard = AlignmentCheck::Heard;
@@ -24,6 +30,8 @@ using Heard = AlignmentCheck::Heard;
 constexpr std::size_t most_words(int layers) {
   return plane_words(8 * ((kMaxElements + 2) * layers + kMaxLiftingSize));
 }
+
+std::uint64_t first_bits(int count) { return ~std::uint64_t{0} >> std::max(0, 64 - count); }
 
 bool bit_of(Bytes message, int at) { return (message[at / 8] >> (7 - at % 8) & 1) != 0; }
 
@@ -41,11 +49,30 @@ int room_to_shift(Bytes message, int z, int step, int most_strays) {
   return z;
 }
 
+/// Whether it repeats itself before its CRC, or before a shorter block's. Padding need not be zeros.
+bool is_padded(Bytes segment) {
+  for (const std::ptrdiff_t at : {std::ssize(segment) - 4, std::ssize(segment) - 8}) {
+    for (const int period : {1, 2, 4}) {
+      if (at >= period && segment[at] == segment[at - period]) return true;
+    }
+  }
+  return false;
+}
+
 /// Of a message that is not all zeros.
 int trailing_zeros(Bytes message) {
   const auto last = std::find_if(message.rbegin(), message.rend(), std::identity());
   return 8 * static_cast<int>(last - message.rbegin()) + std::countr_zero(*last);
 }
+
+/// The same.
+int leading_zeros(Bytes message) {
+  const auto first = std::ranges::find_if(message, std::identity());
+  return 8 * static_cast<int>(first - message.begin()) + std::countl_zero(*first);
+}
+
+/// In bytes. Beyond 24 and their CRC, TS 38.214 has no two sizes that are one byte apart.
+int least_cut(Bytes message) { return message.size() > 26 ? 2 : 1; }
 
 Bytes shift_later(Bytes message, int shift, Message& out) {
   const auto byte = [&](int at) { return at >= 0 && at < std::ssize(message) ? message[at] : 0; };
@@ -122,8 +149,7 @@ class Duel {
       for (int at = 0; at < symbols && std::abs(lead_) < kFullLead; at += 64) {
         const std::int8_t* soft = soft_.planes + plane * soft_.stride + own_symbol + at;
         const std::uint64_t own = own_.word(plane, own_symbol + at);
-        std::uint64_t differing = own ^ rival_.word(plane, rival_symbol + at);
-        differing &= ~std::uint64_t{0} >> std::max(0, at + 64 - symbols);
+        std::uint64_t differing = (own ^ rival_.word(plane, rival_symbol + at)) & first_bits(symbols - at);
         for (; differing != 0; differing &= differing - 1) {
           const int bit = std::countr_zero(differing);
           lead_ += (own >> bit & 1) != 0 ? -soft[bit] : soft[bit];
@@ -153,6 +179,29 @@ class Duel {
   int lead_ = 0;
 };
 
+/// Another length of UCI moves each plane by another distance, so a misread word fits one plane at a time.
+/// Nothing if some of the word's ones are clearly absent.
+std::optional<int> stretches_in_step(const SoftBits& soft, const Laid& word) {
+  std::array<int, kStretches> fitting_planes{};
+  for (int plane = 0; plane < soft.qm; ++plane) {
+    std::array<int, kStretches> leads{};
+    int absence = 0;  // of the likeliest run of ones that ends here
+    for (int at = 0; at < soft.symbols; at += 64) {
+      std::uint64_t ones = word.word(plane, at) & first_bits(soft.symbols - at);
+      for (; ones != 0; ones &= ones - 1) {
+        const int symbol = at + std::countr_zero(ones);
+        const int lead = -soft.planes[plane * soft.stride + symbol];
+        leads[symbol * kStretches / soft.symbols] += lead;
+        absence = std::max(absence - lead, 0);
+        if (absence >= kClearLead) return std::nullopt;
+      }
+    }
+    for (int stretch = 0; stretch < kStretches; ++stretch)
+      fitting_planes[stretch] += leads[stretch] >= kClearLead ? 1 : 0;
+  }
+  return static_cast<int>(std::ranges::count_if(fitting_planes, [](int planes) { return planes >= 2; }));
+}
+
 }  // namespace
 
 AlignmentCheck::AlignmentCheck(const PuschCapability& capability)
@@ -166,11 +215,21 @@ bool AlignmentCheck::stands(const TransportFormat& format, Bytes segment,
   const Code& code = format.code;
   // Zeros are judged with the whole block.
   if (std::none_of(segment.rbegin(), segment.rend(), std::identity())) return true;
-  if (format.code_blocks == 1 && !leads_shorter_blocks(code, segment, transmissions)) return false;
+  if (format.code_blocks == 1) {
+    // With another size and another UCI at once, a block has too many rivals to try. The one can undo the
+    // other's move of the parity, but not in two redundancy versions. Such a block has zeros at its ends.
+    const int trailing = trailing_zeros(segment);
+    const bool is_rare = trailing >= crc_bits(Crc::k16);
+    const bool may_be_shorter =
+        (is_padded(segment) ? leading_zeros(segment) : 0) + trailing >= 8 * least_cut(segment);
+    if (may_be_shorter && !is_in_step(code, segment, transmissions, is_rare ? INT_MAX : 0)) return false;
+    if (!leads_shorter_blocks(code, segment, transmissions)) return false;
+    if (is_rare) return true;
+  }
   // The decoder passes a word with a few checks unmet, and with more if it has two CRCs.
-  const auto room = [&](Bytes of, int step) {
-    return room_to_shift(of, code.z, step, format.code_blocks == 1 ? 1 : 4);
-  };
+  // Padding fits at any offset, and can outvote any number of strays.
+  const int most_strays = is_padded(segment) ? code.message_bits : format.code_blocks == 1 ? 1 : 4;
+  const auto room = [&](Bytes of, int step) { return room_to_shift(of, code.z, step, most_strays); };
   if (room(segment, -1) == 0 && room(segment, 1) == 0) return true;
 
   Message own;
@@ -186,6 +245,7 @@ bool AlignmentCheck::stands(const TransportFormat& format, Bytes segment,
     latest = std::min(latest, trailing_zeros(segment));
     earliest = std::max(earliest, -room(message.subspan(segment.size()), -1));
   }
+  laid_out_ = 0;
   for (int shift = latest; shift >= earliest; --shift) {
     if (shift == 0) continue;
     const Bytes rival = shift_later(message, shift, shifted);
@@ -195,19 +255,32 @@ bool AlignmentCheck::stands(const TransportFormat& format, Bytes segment,
     for (const Heard& heard : transmissions) sum += lead(format, message, rival, distance, heard);
     if (sum < kClearLead) return false;
   }
-  return true;
+  const bool has_tried_all = laid_out_ <= kMostLaidOut;
+  // In the one stretch in which the UCI ends, a misread word can fit one plane before and another behind.
+  return has_tried_all || is_in_step(code, message, transmissions, 2);
+}
+
+bool AlignmentCheck::is_in_step(const Code& code, Bytes message, std::span<const Heard> transmissions,
+                                int enough) {
+  std::array<int, 4> by_version{};
+  bool is_contradicted = false;
+  for (const auto& [pdu, soft] : transmissions) {
+    encode_code_block(code, soft.rv, message, 1, 0, soft.qm * soft.symbols, {own_bits_.data()});
+    const std::optional<int> stretches = stretches_in_step(soft, {own_bits_.data(), soft.symbols, 1, 1});
+    by_version[soft.rv] = std::max(by_version[soft.rv], stretches.value_or(0));
+    is_contradicted |= !stretches;
+  }
+  return std::ranges::count(by_version, 0) <= 2 ||
+         (!is_contradicted && std::reduce(by_version.begin(), by_version.end()) >= enough);
 }
 
 // Filler bits are zeros, and a CRC holds with any zeros behind it. So a message that ends in zeros is also a
 // shorter block's, with the same code word. Only the place of the parity in a transmission tells them apart.
 bool AlignmentCheck::leads_shorter_blocks(const Code& code, Bytes message,
                                           std::span<const Heard> transmissions) {
-  // Beyond 24 bytes and their CRC, TS 38.214 has no two sizes that are one byte apart.
-  constexpr std::size_t kMostWithNeighbours = 26;
-  if (message.back() != 0) return true;
   // A block that is shorter still has another lifting size.
   const int most_cut = std::min(trailing_zeros(message) / 8, std::max(code.message_bits / 64, 25));
-  for (int cut = message.size() > kMostWithNeighbours ? 2 : 1; cut <= most_cut; ++cut) {
+  for (int cut = least_cut(message); cut <= most_cut; ++cut) {
     Code shorter = code;
     shorter.message_bits -= 8 * cut;
     int sum = 0;
@@ -263,13 +336,15 @@ int AlignmentCheck::lead(const TransportFormat& format, Bytes message, Bytes riv
     }
     // Within it, each field lies in its own way. One has the gain, and HARQ-ACK may have changed a little
     // too.
-    if (!own_uci) own_uci.emplace(*pdu, own_uci_.data());
     const int reach = is_near ? kNear : 0;
     for (int of_ack = -reach; of_ack <= std::min(reach, displaced); ++of_ack) {
       for (int field = of_ack == 0 ? 0 : 1; field < 3; ++field) {
+        laid_out_ += 64 + displaced + std::abs(gain) + pdu->elements_of(pdu->uci.g_ack_reserved);
+        if (laid_out_ > kMostLaidOut) continue;
         const PuschPdu sent = with_less_uci(with_less_uci(*pdu, of_ack, 0), gain - of_ack, field);
         const UciMap sent_uci(sent, rival_uci_.data());
         if (std::ssize(sent_uci.displaced()) != displaced - gain) continue;
+        if (!own_uci) own_uci.emplace(*pdu, own_uci_.data());
         Duel all = behind;
         all.hear(*own_uci, sent_uci, uci_end);
         least = std::min(least, all.lead());

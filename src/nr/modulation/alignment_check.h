@@ -33,6 +33,9 @@ class AlignmentCheck {
   bool stands(const TransportFormat& format, Bytes segment, std::span<const Heard> transmissions);
 
  private:
+  /// Whether two redundancy versions show that `message` was read in step, with no rival to compare. If no
+  /// transmission contradicts it, so do `enough` stretches of any versions.
+  bool is_in_step(const Code& code, Bytes message, std::span<const Heard> transmissions, int enough);
   /// Over those that a device may have sent if it took the grant for another size.
   bool leads_shorter_blocks(const Code& code, Bytes message, std::span<const Heard> transmissions);
   /// By how much the soft bits favour `message` over `rival`, whose bits are `distance` away. It is a log
@@ -44,6 +47,7 @@ class AlignmentCheck {
   AlignedVector<std::uint64_t> rival_bits_;
   std::vector<UciMap::Position> own_uci_;
   std::vector<UciMap::Position> rival_uci_;
+  int laid_out_ = 0;  ///< for this block, which bounds its work: admission does not count any
 };
 
 }  // namespace ranpool::nr

@@ -117,7 +117,7 @@ SoftBits PuschReceiver::demap(const PuschReception& reception, int code_block, i
 
 DecodeResult PuschReceiver::decode(std::span<const PuschReception> receptions, int code_block,
                                    CodeBlockDecoder& decoder, const DecodeOptions& options,
-                                   MutableBytes block) {
+                                   MutableBytes block, bool has_longer_check) {
   const int count = static_cast<int>(receptions.size());
   DataElements elements;
   const auto erase_silence = [&](int at) {
@@ -137,7 +137,7 @@ DecodeResult PuschReceiver::decode(std::span<const PuschReception> receptions, i
   DecodeResult result = run_decoder();
   if (!result.passed && erase_silence(count - 1)) result = run_decoder();
   const TransportFormat& format = *receptions[0].format;
-  if (!result.passed || code_block + 1 < format.code_blocks) return result;
+  if (!result.passed || has_longer_check || code_block + 1 < format.code_blocks) return result;
   for (int at = 0; at < count; ++at) heard_[at] = {&receptions[at].equaliser->pdu, soft_bits_[at]};
   const std::size_t segment = format.segment_bytes();
   result.passed =

@@ -37,9 +37,10 @@ class PuschReceiver {
 
   /// Demaps one code block from each of a block's `receptions`, oldest first, and has `decoder` combine them.
   /// `block` is as for Decoder::decode. The decoder is called again if it failed on a symbol that turns out
-  /// to be silent. The last code block must also pass the AlignmentCheck.
+  /// to be silent. The last code block must also pass the AlignmentCheck, unless the block
+  /// `has_longer_check`.
   DecodeResult decode(std::span<const PuschReception> receptions, int code_block, CodeBlockDecoder& decoder,
-                      const DecodeOptions& options, MutableBytes block);
+                      const DecodeOptions& options, MutableBytes block, bool has_longer_check = false);
   /// Of a block whose code blocks have all passed. Nothing but zeros never does. They pass every CRC, and no
   /// MAC PDU is so. But a padded block makes their very samples if its header is punctured and the rest is
   /// cut off, as by UCI or a size that its PDU does not name (journal/shifted-blocks.md).

@@ -50,7 +50,8 @@ std::vector<VectorPlayer::Block> VectorPlayer::receive(const PuschVector& transm
     const Held& own = held.emplace_back(sent, options_.width, receiver_);
     receptions.push_back({own.equaliser, &own.format, &own.grid});
     while (passed < format.code_blocks &&
-           receiver_.decode(receptions, passed, decoder_, options_.decoding, block).passed)
+           receiver_.decode(receptions, passed, decoder_, options_.decoding, block, options_.has_longer_check)
+               .passed)
       ++passed;
     if (passed == format.code_blocks && !nr::PuschReceiver::block_passes(format, block)) passed = 0;
     blocks.emplace_back();

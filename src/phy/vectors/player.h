@@ -17,6 +17,7 @@ class VectorPlayer {
     /// Of block floating point, between the radio unit and the receiver.
     int width = 9;
     nr::DecodeOptions decoding;
+    bool has_longer_check = false;  ///< as in Decoding
   };
   using Block = std::optional<std::vector<std::uint8_t>>;
 

@@ -42,6 +42,7 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
   decoding.progress = progress.data();
   decoding.scratch = scratch.data();
   decoding.needs_parity = protocol::needs_parity(check, first.code_blocks());
+  decoding.has_longer_check = check == protocol::BlockCheck::kPool;
   task_count = first.code_blocks();
   sweeps_left = 2 * task_count;
   by_table = phy::cost(settings.phy, first);
