@@ -65,3 +65,24 @@ The figures above are from when zeros passed on the evidence of their parity. A 
 Read as an uplink MAC PDU, zeros are CCCH messages whose every field is zero, with no padding subheader. So only test programs send them. The rig's devices and the examples that upload files put a length first. The plain codec still decodes zeros.
 
 The same benchmark now passes no wrong block of the 960,000 sparse ones whose UCI differs, where 40 passed before.
+
+## Without a rival
+
+Some blocks have too many rivals to try: those that [another size and another UCI](bugs/W1700-other-size-and-uci-pass-together.md) make together, and those whose [UCI reaches the last symbol](bugs/T1702-padded-block-stalls-a-server.md). They are judged by their own ones.
+A transmission *contradicts* a block if a run of its ones is absent by 12 nats. A quarter of a transmission is *in step* if two of its planes each show their ones by 12 nats. Another UCI moves each plane by another distance, so a misread block fits one plane at a time.
+
+To see how much that lets through, it was applied to every block of the benchmark above. These are wrong passes among 480,000 sparse blocks whose UCI differs, with one transmission and with up to four (simulated).
+
+| Rule | One | Up to four |
+| --- | --- | --- |
+| One quarter in step, in place of all rivals | 20 | 50 |
+| Two quarters | 1 | 17 |
+| One quarter, and the rivals are still compared behind the UCI | 0 | 6 |
+| Two quarters, likewise | 0 | 1 |
+| Two redundancy versions, likewise | 0 | 0 |
+
+The last is safe, but at a high rate version 0 has its ones in one plane, so a right block then needs three transmissions. The rule that landed takes two versions, or two quarters that nothing contradicts. With one quarter, 1 of 9,000 misread blocks of two symbols passed: it fitted one plane before the UCI's end, and the next behind it.
+
+A wrong guess was that a shorter block always leaves a CRC of zeros. Shifted later, it has some of those zeros at its start.
+
+With all of it, no wrong block passes in the benchmark. Of 480,000 right sparse blocks, 449,788 pass at once, where 450,749 did in 0.7.0.

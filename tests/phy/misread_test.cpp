@@ -145,13 +145,14 @@ TEST(Misread, AnotherSizeWithAnotherUciPassesNoWrongBlock) {
 
 TEST(Misread, APaddedBlockDoesNotPassShiftedThoughItHasOnesAtItsColumnsEdges) {
   MisreadLink link(1);
+  nr::PuschPdu told = pusch_of(2, nr::kMcsTable[1]);
+  told.uci = {4, 2, 0, 0, 0};
+  std::vector<std::uint8_t> bytes = {0x35, 0x8F, 0x9F, 0xD0, 0xFF, 0xF8};
+  bytes.resize(13);
+  ASSERT_EQ(told.tb_size, bytes.size());
   int wrong = 0;
   for (int block = 0; block < 3000; ++block) {
-    nr::PuschPdu told = pusch_of(link.draw(1, 24), nr::kMcsTable[link.draw(0, 4)]);
-    told.uci = {4, 2, 0, 0, 0};
-    std::vector<std::uint8_t> bytes(told.tb_size, 0xFF);
-    bytes[0] = 0x3F;
-    if (link.send(bytes, in_four_versions({told, {}}), link.draw(5, 30), false) == Fate::kWrong) ++wrong;
+    if (link.send(bytes, in_four_versions({told, {}}), link.draw(0, 40), false) == Fate::kWrong) ++wrong;
   }
   EXPECT_EQ(wrong, 0);
 }
