@@ -51,3 +51,24 @@ Two pools were also played at true time in each turn: 36 sites with a surge and 
 | --- | --- | --- | --- | --- |
 | Surge and crash | 1.4, 3.1, 4.7 | 47, 94, 85 | 49, 41, 57 | 99.8, 99.4, 98.6 |
 | `small` | 6.2, 12.7, 8.3 | 89, 97, 84 | 49, 50, 48 | 100, 100, 100 |
+
+## The same two pools on a quiet host
+
+293dc20d and a035330f ran by turns, five times each, at true time on a 32-vCPU AMD EPYC virtual machine. Each cell lists all five runs in order. `small` had 24 sites and a link of 10 Gbit/s, and ran for 3 s. All 20 runs kept promises 1 to 4.
+
+| | a035330f | 293dc20d |
+| --- | --- | --- |
+| `doctor`: stalls of over 300 us a second on a core | 1.9, 1.1, 1.1, 0.7, 0.4 | 0.4, 2.4, 0.6, 0.3, 0.5 |
+| `doctor`: the longest, ms | 4.8, 8.4, 4.7, 6.1, 5.9 | 11.3, 11.1, 8.4, 8.4, 2.9 |
+| Surge and crash: on time, % | 99.39, 98.85, 99.39, 99.28, 99.44 | 99.52, 98.73, 99.51, 99.56, 99.51 |
+| The same without the rig's lateness | 99.57, 99.54, 99.45, 99.52, 99.64 | 99.64, 99.65, 99.53, 99.56, 99.51 |
+| Its ACKs, thousands | 68, 56, 57, 72, 86 | 59, 56, 73, 60, 63 |
+| Its blank downlink, % | 6.5, 10.6, 3.8, 6.1, 11.8 | 4.2, 6.2, 4.3, 2.2, 3.1 |
+| Its takeover, us | 276, 271, 254, 256, 373 | 356, 237, 256, 283, 269 |
+| `small`: on time, % | 99.99, 99.89, 100.00, 99.99, 100.00 | 99.94, 99.86, 99.94, 99.97, 99.98 |
+| Its ACKs, thousands | 377, 343, 398, 381, 403 | 352, 284, 395, 334, 379 |
+| Its blank downlink, % | 2.4, 15.8, 14.5, 5.2, 8.3 | 16.3, 13.3, 1.5, 11.7, 29.3 |
+
+`small` kept promise 5 in all ten runs. Its one upper node's thread was 83% to 100% busy, and the report blames most of its blank slots on the rig, since that thread also plays the application. It has twice the sites that the manual gives one upper node.
+
+The other pool broke promise 5 in all ten, by about the same amount however noisy the host was. That had always been put down to its surges and its crash, which was a wrong guess. It was late [in its first slots](bugs/T1704-first-slots-are-granted-on-a-guess.md).
