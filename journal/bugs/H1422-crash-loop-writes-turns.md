@@ -1,6 +1,6 @@
 # H1422: a node in a crash loop writes to the store without end
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that read which writes still repeat after [H1050](H1050-lasting-faults-fill-etcd.md).
 
@@ -10,6 +10,8 @@
 
 A turn rewrites 234 bytes with one site, and 12.2 kB with 240 ([H800](H800-idle-pool-fills-etcd.md)). At one start in 2 s, the latter projects to etcd's default quota in about four days. The auto-compaction that the manual advises avoids that.
 
-**Fix.** None was tried, for lack of time. The units' pause could grow with the age of the fault.
+**Fix.** After 32 failed lives in a row, the units wait a second longer before each start than before the last. That is a computed 8,000 starts in a year, or 100 MB with 240 sites. A clean stop, `systemctl restart` or an hour of service ends the loop. A program that runs under a unit of your own needs the same lines.
 
-**Test.** None. A turn for each of a few starts is right, and the harm takes days of them.
+**Test.** `faults.units_slow_a_crash_loop_down_and_no_other_start` runs the units' commands. They were not run under systemd itself.
+
+**Cost.** A node that has failed for a day waits up to seven minutes once its fault has gone, unless you restart it.

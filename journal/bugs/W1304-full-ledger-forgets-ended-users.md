@@ -8,6 +8,13 @@
 
 **Cause.** The ledger's size is bounded, and a copy below its floor is not known to have come.
 
-**Fix.** None was built. Dropping such copies would lose those that a second host of the site had acknowledged.
+**Fix.** None was built, and no ledger of bounded size can have one. Take more sets of delivered copies than the ledger has states. Two of them share a state, and some copy is in only one. When that copy turns up, it must be handed over in one history, and must not in the other. The flag says just that.
+
+| Option | Why not |
+| --- | --- |
+| Drop the copy, or leave it with its holders | An acknowledged block of a second host of the site would never come |
+| Refuse blocks in place of forgetting | Each restart of a site adds a span for each busy place. So every site would at last stop for good |
+| Forget only once every server has said that it holds no such copy | One dead server would stop the site, and an old disk could still bring one back |
+| Let the ledger grow without end | `most_entries` promises an application its bound |
 
 **Test.** `upper.Runs.AFullLedgerRepeatsNoBlock`, which is marked.

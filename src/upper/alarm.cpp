@@ -190,7 +190,7 @@ void Alarm::judge_freed(const protocol::CopyId& copy) {
   // of.
   if ((run != nullptr && run->is_accepted) || ledger_.listing(copy) != Ledger::Listing::kAbsent) return;
   if (ledger_.is_accounted_for(copy.block())) return;
-  ledger_.note_behind(ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
+  ledger_.note_lacking(copy);
   places_.on_freed(copy);
 }
 

@@ -221,6 +221,17 @@ void Ledger::note_behind(Head::Behind how) {
   set_head(head);
 }
 
+void Ledger::note_lacking(const protocol::CopyId& copy) {
+  bool is_known = false;
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
+    is_known |= kept.line.kind == Kind::kForgone && kept.line.run == copy.run;
+  });
+  if (is_known) return;
+  // First, so that no prefix of the ledger has the span without its page.
+  note_behind(is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
+  note({.kind = Kind::kForgone, .user = copy.user, .run = copy.run, .first = copy.seq, .next = copy.seq + 1});
+}
+
 bool Ledger::has_left_turn(std::uint64_t value) const {
   return value != 0 && left_turns_ && std::ranges::count(left_turns_->line.values, value) > 0;
 }

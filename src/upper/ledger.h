@@ -43,6 +43,8 @@ class Ledger {
     if (head_key_) write(*head_key_, head_);
   }
   void note_behind(Head::Behind how);
+  /// The same for a freed copy that it lacks, but only once for each, so that an accepted page stays away.
+  void note_lacking(const protocol::CopyId& copy);
   /// Since it was read.
   bool has_noted_behind() const { return has_noted_behind_; }
   /// As in Adopted, or 0.

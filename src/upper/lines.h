@@ -74,6 +74,7 @@ struct Span {
     kVacant,    ///< a user that has sent nothing yet, whose origin is not known
     kImported,  ///< a cursor of a release before 0.7.0
     kFloor,     ///< spans that end at `next` or below may have been erased. It lists run 0's below `first`
+    kForgone,   ///< a server has freed that copy, which the ledger lacks and has paged for. It lists nothing
   };
   Kind kind = Kind::kTaken;
   UserId user = 0;
@@ -95,7 +96,7 @@ struct Span {
     return (is_run_of_copies() || has_digest()) && run == of && has(seq);
   }
   bool is_gap() const { return kind == Kind::kGone || kind == Kind::kHole; }
-  bool moves_cursor() const { return kind != Kind::kLate && kind != Kind::kFloor; }
+  bool moves_cursor() const { return kind != Kind::kLate && kind != Kind::kFloor && kind != Kind::kForgone; }
 };
 
 /// Values that the head gave up when the map's store did not have them, the latest first. A store that has

@@ -1,10 +1,22 @@
-"""An `adopt` that is meant for a backup admits no empty ledger."""
+"""An `adopt` that is meant for a backup ends its users, and admits no empty ledger."""
 
 from harness import FaultTest, HarnessError, Pool, open_bug
 from harness.pool import REPLACED
 
 
 class AdoptAfterARestore(FaultTest):
+    def test_adopt_of_a_backup_from_the_last_turn_ends_the_users(self) -> None:
+        pool = Pool()
+        pool.site.turn(leave=0)
+        self.serving(pool)
+        backup = pool.upper.ledgers.read_bytes()
+        pool.serve()
+        pool.stop(pool.upper)
+        pool.upper.ledgers.write_bytes(backup)
+        pool.adopt()
+        pool.start(pool.upper)
+        pool.expect("the site's users end", lambda: pool.site.count("ue_ended"))
+
     def test_adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before(self) -> None:
         self.restore_and_start_unmounted(was_mounted_at_first=True)
 

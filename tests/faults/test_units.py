@@ -44,6 +44,26 @@ class Units(FaultTest):
             for folder in "/var/lib/ranpool", "/etc/ranpool/keys", *(f"/var/lib/ranpool/{n}" for n in names):
                 self.assertIn(folder, waited)
 
+    def test_units_slow_a_crash_loop_down_and_no_other_start(self) -> None:
+        write("sleep", '#!/bin/sh\necho "$1"\n')
+        Path("sleep").chmod(0o755)
+
+        def step(kind: str, key: str, result: str = "") -> str:
+            line = setting(unit(f"ranpool-{kind}@.service"), key).lstrip("-").replace("$$", "$")
+            words = shlex.split(line.replace("/run/ranpool", "state").replace("%n", kind))
+            return run("env", f"PATH=.:{os.environ['PATH']}", f"SERVICE_RESULT={result}", *words).output
+
+        for kind in "upper", "site":
+            for end in "success", "an hour", "success":
+                pauses = []
+                for _ in range(35):
+                    pauses.append(int(step(kind, "ExecCondition")))
+                    step(kind, "ExecStopPost", "signal")
+                self.assertEqual(pauses, [0] * 32 + [1, 2, 3])
+                if end == "an hour":
+                    run("touch", "-d", "-62 minutes", *Path("state").iterdir())
+                step(kind, "ExecStopPost", end)
+
     def test_switchs_unit_needs_no_key(self) -> None:
         ran = dry_run(unit("ranpool-switch.service"), {})
         self.assertEqual(ran.status, 0, ran.output)

@@ -70,6 +70,20 @@ TEST_F(Backup, PagesOnceASilentServerAnswersThoughItsLastBlockHasComeAgain) {
   EXPECT_EQ(counter(Counter::ledgers_behind), 1);
 }
 
+TEST_F(Backup, AnAcceptedPageComesBackOnlyForAnotherLoss) {
+  // No gap covers these: the first is of the present run, and the second of one that the ledger never knew.
+  servers[0].census = {{{run, kUser, 5}, true}, {{run + 1, kUser, first_seq(3)}, true}};
+  EXPECT_TRUE(starts_with(latest));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 1);
+  begin(run);
+  accept();
+  EXPECT_TRUE(starts_with(stage.application.ledgers));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+  servers[0].census.push_back({{run, kUser, 4}, true});
+  EXPECT_TRUE(starts_with(stage.application.ledgers));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 1);
+}
+
 TEST_F(Backup, AnAdoptAfterAnEmptyRefusalIsForThatStorageOrABackup) {
   EXPECT_FALSE(starts_with({}));
   const auto refused = stage.application.ledgers;
