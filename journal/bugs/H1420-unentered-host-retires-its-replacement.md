@@ -14,6 +14,8 @@ A host that restarts before it has served for a second still passes for a new on
 
 **Tried.** Comparing the life in which an upper node first let the host serve. The test still failed in most runs, since its old host is often unplugged before it has heard anybody.
 
+**A wrong first version.** A server waited for the pool's time before it entered its folder. Servers that start alone have none, so `faults.retired_server_hands_over_the_last_copies` failed. It now waits for four looks at the store.
+
 **Test.** `faults.host_that_never_reached_the_store_returns_beside_its_replacement`. `TurnsTest.AHostThatServedUnenteredAndHasRebootedRetiresNobody` and `AHostWhoseClockIsBehindStillReplacesAnother` cover the edges.
 
 **Cost.** One more field for each server in the store.

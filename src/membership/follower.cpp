@@ -137,10 +137,17 @@ void Follower::enter_server(const std::stop_token& stop) {
   const std::int64_t heard = counters->get(node::Counter::fresh_datagrams);
   if (std::exchange(heard_, heard) == heard) return;
   const node::OwnStart own = process_.known_map->own_start();
-  // It serves nobody until it knows the time.
-  if (own.start.life != 0 && !own.began) return;
-  if (folder != 0 && (!has_entered_folder_ || keeper_.has_forgotten(*obeyed_)))
+  // The pool's time tells an old folder from a new one, but its peers may not know that either.
+  constexpr int kLooksForTheTime = 4;
+  if (own.start.life != 0 && !own.began && looks_without_time_ < kLooksForTheTime) {
+    ++looks_without_time_;
+    return;
+  }
+  const bool can_date = own.began && !has_dated_folder_;
+  if (folder != 0 && (!has_entered_folder_ || can_date || keeper_.has_forgotten(*obeyed_))) {
     has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop, own);
+    has_dated_folder_ = own.began.has_value();
+  }
   if (own.start == offered_ && (own.start == entered_ || !own.is_awaited)) return;
   keeper_.enter_start(id, own, stop);
   offered_ = own.start;

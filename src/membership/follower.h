@@ -91,6 +91,8 @@ class Follower {
   node::Start offered_;       ///< to the store
   node::Start entered_;       ///< as last read
   bool has_entered_folder_ = false;
+  bool has_dated_folder_ = false;
+  int looks_without_time_ = 0;
   bool has_read_warrants_ = false;  ///< since the map last changed
   std::int64_t heard_ = 0;          ///< datagrams, at the last look
   bool draining_ = false;
