@@ -90,9 +90,14 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
   const std::optional<membership::PoolMap> pool_map = try_pool_map(folder, settings, book);
   std::map<NodeId, live::Address> addresses = book.nodes;
   addresses.merge(pool_map ? std::map(pool_map->addresses()) : saved_addresses(folder, settings));
+  // The two halves of a DU have one key file.
+  const auto is_unasked = [&](NodeId node) {
+    return unasked.contains(node) ||
+           (!settings.has_master(node) && unasked.contains(NodeId::site(node.index())));
+  };
   std::vector<Process> processes;
   for (const auto& [node, address] : addresses) {
-    if (unasked.contains(node)) continue;
+    if (is_unasked(node)) continue;
     if (processes.empty() || processes.back().address != address) processes.push_back({address, {}});
     processes.back().nodes.push_back(node);
   }
@@ -118,7 +123,7 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
     }
   }
   for (const NodeId node : book.may_join()) {
-    if (addresses.contains(node) || unasked.contains(node)) continue;
+    if (addresses.contains(node) || is_unasked(node)) continue;
     note_silent(node,
                 book.unresolved.contains(node) ? "has a name that does not resolve"
                 : pool_map

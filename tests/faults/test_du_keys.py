@@ -53,6 +53,14 @@ class DuKeys(FaultTest):
         pool.expect_service()
         pool.judge()
 
+    def test_status_without_a_revoked_site_passes_over_its_du(self) -> None:
+        pool = self.of_dus()
+        keys(pool, "revoke", "site-1")
+        self.assertIn("server-0 has other keys", keys(pool, "status", "--without=site-1", check=False).output)
+        copy_to(*pool.servers)
+        ran = keys(pool, "status", "--without=site-1", "--wait", "30", check=False)
+        self.assertEqual(ran.status, 0, ran.output)
+
     def test_dus_keys_are_rotated_through_restarts(self) -> None:
         pool = self.of_dus()
         victims = [pool.servers[0]], [pool.site, pool.upper], [pool.uppers[1]]
