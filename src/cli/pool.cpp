@@ -10,6 +10,7 @@
 #include "cli/pool_folder.h"
 #include "cli/pool_words.h"
 #include "daemon/process_facts.h"
+#include "live/listeners.h"
 #include "membership/map_store.h"
 #include "rig/check/run_facts.h"
 #include "rig/gather/process_facts.h"
@@ -36,21 +37,50 @@ struct Options {
   ApplyOptions apply;
 };
 
-/// Whether the facts of other hosts' nodes may have come with a copy of the folder. Those stand still, while
-/// one host's go on.
-bool is_a_copy(const Options& options, const live::AddressBook& book) {
-  std::map<decltype(live::Address::host), Nanos> last_written;
-  for (const daemon::ProcessFacts& facts : rig::read_process_facts(options.folder)) {
+using Host = decltype(live::Address::host);
+/// When each life of a host's nodes last wrote its facts, by that host's clock.
+using Writes = std::map<Host, std::set<Nanos>>;
+
+Writes writes_in(const std::filesystem::path& folder, const live::AddressBook& book) {
+  Writes writes;
+  for (const daemon::ProcessFacts& facts : rig::read_process_facts(folder)) {
     const auto node = book.nodes.find(facts.nodes.front());
-    if (facts.epoch != book.epoch || node == book.nodes.end()) continue;
-    Nanos& last = last_written.try_emplace(node->second.host, facts.written).first->second;
-    last = std::max(last, facts.written);
+    if (facts.epoch == book.epoch && node != book.nodes.end())
+      writes[node->second.host].insert(facts.written);
   }
-  std::multiset<Nanos, std::greater<>> times;
-  for (const auto& [host, written] : last_written) times.insert(written);
+  return writes;
+}
+
+bool has_stopped_after_all_wrote(const Writes& writes, const live::AddressBook& book) {
+  std::set<live::Address> addresses;
+  for (const auto& [node, address] : book.nodes) {
+    if (!writes.contains(address.host)) return false;
+    addresses.insert(address);
+  }
+  return live::with_listeners(addresses, std::chrono::seconds(1)).empty();
+}
+
+/// Whether the facts of other hosts' nodes may have come with a copy of the folder. Those stand still, while
+/// their nodes or one host's facts go on.
+bool is_a_copy(const Options& options, const live::AddressBook& book) {
   // Facts are written once a second.
-  const auto lag = static_cast<Nanos>(3 * live::kWallSecond / book.time_scale);
-  return times.size() >= 2 && *times.begin() - *std::next(times.begin()) > lag;
+  constexpr live::WallNanos kLag = 3 * live::kWallSecond;
+  const Writes before = writes_in(options.folder, book);
+  std::multiset<Nanos, std::greater<>> times;
+  for (const auto& [host, written] : before) times.insert(*written.rbegin());
+  if (times.size() < 2 ||
+      *times.begin() - *std::next(times.begin()) <= static_cast<Nanos>(kLag / book.time_scale))
+    return false;
+  // The hosts' clocks may differ, or they may have stopped one after another.
+  std::set<Host> writers;
+  for (const live::WallNanos end = live::monotonic_now() + kLag; live::monotonic_now() < end;) {
+    live::sleep_for(live::kWallSecond / 10);
+    for (const auto& [host, written] : writes_in(options.folder, book)) {
+      if (!before.contains(host) || before.at(host) != written) writers.insert(host);
+    }
+    if (writers.size() >= 2) return false;
+  }
+  return !writers.empty() || !has_stopped_after_all_wrote(before, book);
 }
 
 // Nodes leave files in their folder, under their own names.
@@ -65,8 +95,8 @@ void require_one_map(const Options& options, const live::AddressBook& book) {
       names.insert(name.substr(0, name.find('.')));
     }
   }
-  std::set<decltype(live::Address::host)> hosts;
-  std::set<decltype(live::Address::host)> here;
+  std::set<Host> hosts;
+  std::set<Host> here;
   for (const auto& [node, address] : book.nodes) {
     if (address.is_loopback()) continue;
     hosts.insert(address.host);

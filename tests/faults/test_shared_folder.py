@@ -1,9 +1,11 @@
 """Hosts may share the folder in place of etcd, each through a mount of its own."""
 
 import json
+import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import FaultTest, Node, Pool
+from harness import TIME_SCALE, FaultTest, Node, Pool, ranpool
 from harness.mounts import Mount
 
 
@@ -13,6 +15,37 @@ class SharedFolder(FaultTest):
         self.addCleanup(mount.close)
         node.folder = mount.point
         return mount
+
+    def in_one_folder(self) -> Pool:
+        pool = Pool(sites=2)
+        for node in pool.nodes:
+            node.folder = pool.folder
+        return pool
+
+    def test_shared_folder_is_known_with_one_clock_ahead(self) -> None:
+        pool = self.serving(self.in_one_folder())
+        pool.until("it has left facts", lambda: any(pool.folder.glob("facts/site-0.*.json")))
+        pool.power_off(pool.site)
+        pool.site.host.set_clock(60 / TIME_SCALE)
+        pool.start(pool.site)
+        pool.until("it has left facts", lambda: len(list(pool.folder.glob("facts/site-0.*.json"))) > 1)
+        ran = pool.command("drain", pool.site, check=False)
+        self.assertEqual(ran.status, 0, ran.output)
+
+    def test_shared_folder_is_known_after_a_slow_stop(self) -> None:
+        pool = self.serving(self.in_one_folder())
+        pool.stop(*pool.sites)
+        pool.stop(*pool.servers)
+        stopped = time.time()
+        (last,) = pool.folder.glob("facts/upper-0.*.json")
+        pool.until("its facts are 5 s newer", lambda: last.stat().st_mtime > stopped + 5)
+        pool.stop(pool.upper)
+        ran = pool.command("apply", pool.folder / "pool.yaml", "--stopped", check=False)
+        self.assertEqual(ran.status, 0, ran.output)
+        shutil.copytree(pool.folder, "copy")
+        pool.start(pool.upper)
+        pool.until("it has left facts", lambda: len(list(pool.folder.glob("facts/upper-0.*.json"))) > 1)
+        self.assertIn("nothing shows", ranpool("pool", "drain", "copy", "site-0", check=False).output)
 
     def test_of_two_hosts_commands_at_one_version_exactly_one_is_made(self) -> None:
         pool = self.use(Pool(servers=4))
