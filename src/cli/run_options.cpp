@@ -63,6 +63,16 @@ bool has_keys_of_its_own(const fs::path& out) {
          std::ranges::any_of(book.nodes, [](const auto& entry) { return !entry.second.is_loopback(); });
 }
 
+bool would_lose(const fs::path& scenario, const fs::path& out) {
+  const auto is_it = [&](const char* name) {
+    std::error_code absent;
+    return fs::equivalent(scenario, out / name, absent);
+  };
+  // A run's own copy is written again.
+  if (is_it(kInputs[0])) return !is_there(out / "run.json") && !is_there(out / "history");
+  return std::ranges::any_of(kResults, is_it);
+}
+
 void remove_files_of_nodes(const fs::path& folder) {
   if (!fs::is_directory(folder)) return;
   for (const fs::path& file : fs::directory_iterator(folder)) {
@@ -96,15 +106,14 @@ void RunOptions::prepare_out(bool is_configuring) const {
   std::error_code error;
   fs::create_directories(out, error);
   if (error) throw InputError(fmt::format("--out {}: {}", out.string(), error.message()));
+  if (would_lose(scenario, out))
+    throw InputError(scenario.string() + " is your own, and a run would write over it: choose another --out");
   if (const auto sign = find_sign_of_deployment(out, is_configuring)) {
     throw InputError(fmt::format(
         "{} is of a pool that may still be needed, which not even --force replaces: choose another --out, or "
         "if that pool is gone for good, remove it yourself",
         sign->string()));
   }
-  if (fs::equivalent(scenario, out / kInputs[0], error) && !is_there(out / "run.json") &&
-      !is_there(out / "history"))
-    throw InputError(scenario.string() + " is your own, and a run would write over it: choose another --out");
   const auto require_force = [&](const auto& names) {
     for (const char* name : names) {
       if (force || !is_there(out / name)) continue;

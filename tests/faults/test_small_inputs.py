@@ -94,3 +94,21 @@ class SmallInputs(FaultTest):
         self.assertIn("pool.yaml: up to date", ranpool("upgrade", "pool").output)
         write("pool/pool.yaml", "sites: many\n")
         self.assertEqual(ranpool("upgrade", "pool", check=False).status, REFUSED)
+
+    def test_force_deletes_no_input(self) -> None:
+        Path("out").mkdir()
+        for name in "pool.yaml", "network.yaml", "alerts.yml":
+            with self.subTest(name):
+                own = write(f"out/{name}", f"duration_s: 0.01\nsites: 1\n{POOL}")
+                ran = try_simulate(own)
+                self.assertTrue(own.exists())
+                own.unlink()
+                self.assertIn("is your own", ran.output)
+
+    def test_size_names_a_trace_that_overfills_its_carriers(self) -> None:
+        rows = "".join(f"{slot % 20},0,0,4601,100,20\n" for slot in range(1000))
+        write("trace.csv", "slot,site,carrier,rnti,prbs,mcs\n" + rows)
+        write("net.yaml", "sites: 1\ncarriers_per_site: 1\nduration_s: 0.5\ntraffic: {trace: trace.csv}\n")
+        ran = ranpool("size", "net.yaml", "--quick", check=False)
+        self.assertEqual(ran.status, REFUSED)
+        self.assertIn("the trace asks site 0 for 18.3 times the PRBs", ran.output)

@@ -130,6 +130,18 @@ int worst_site(const Report::Json& sites) {
   return static_cast<int>(std::max_element(sites.begin(), sites.end(), less) - sites.begin());
 }
 
+void refuse_overfull_trace(const Scenario& scenario) {
+  const auto& trace = scenario.traffic.trace_rows;
+  for (int site = 0; trace && site < scenario.settings.sites; ++site) {
+    if (trace->load(site) <= 1) continue;
+    throw InputError(
+        fmt::format("the trace asks site {} for {:.3g} times the PRBs that its carriers have, which no pool "
+                    "can carry: count its slots from the start and not within the frame, or give the "
+                    "scenario the carriers that it was taken on",
+                    site, trace->load(site)));
+  }
+}
+
 }  // namespace
 
 Nanos run_length(const Scenario& scenario, Nanos wanted) {
@@ -159,6 +171,7 @@ double large_server_slowdown(int cores) {
 }
 
 Scenario to_be_sized(Scenario scenario, int fewest_servers, int most_cores) {
+  refuse_overfull_trace(scenario);
   if (!phy::is_as_measured(scenario.settings.phy)) {
     throw InputError(
         fmt::format("the decoder's time is known only for a decoder.max_iterations of {}; to size for "
