@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/split.hpp>
 
 #include "base/error.h"
 #include "config/text.h"
@@ -35,6 +37,25 @@ bool split(std::string_view row, char separator, std::vector<std::string_view>& 
   }
 }
 
+/// Whether the quotes that join these lines into one row of `fields` may be ditto marks, or one that was
+/// never closed.
+bool may_be_several_rows(std::string_view row, const Csv::Fields& fields, char separator,
+                         std::ptrdiff_t columns) {
+  const auto is_whole = [&](const auto& line) { return std::ranges::count(line, separator) + 1 >= columns; };
+  const auto holds_rows = [&](std::string_view field) {
+    // A quote that is not doubled is left only if text follows it.
+    return field.find('\n') != std::string_view::npos &&
+           boost::erase_all_copy(std::string(field), "\"\"").find('"') != std::string::npos;
+  };
+  std::vector<std::string> lines;
+  boost::split(
+      lines, row, [](char c) { return c == '\n'; }, boost::token_compress_on);
+  std::vector<std::string> pieces;
+  boost::split(pieces, row, [&](char c) { return c == '\n' || c == separator; });
+  return std::ranges::all_of(lines, is_whole) || std::ranges::any_of(fields, holds_rows) ||
+         std::ranges::count(pieces, "\"", text::trimmed) >= 2;
+}
+
 /// A spreadsheet's #N/A or #DIV/0! is a bad value, not a comment.
 bool is_comment(std::string_view row) {
   row = text::trimmed(row);
@@ -56,7 +77,7 @@ bool Csv::append_line() {
   if (c == EOF) return false;
   ++line_;
   for (; c != EOF && c != '\n' && c != '\r'; c = bytes.sbumpc()) {
-    if (row_.size() == kLongestRow) fail(fmt::format("the row is over {} bytes long", kLongestRow));
+    if (row_.size() >= kLongestRow) fail(fmt::format("the row is over {} bytes long", kLongestRow));
     row_.push_back(static_cast<char>(c));
   }
   if (c == '\r' && bytes.sgetc() == '\n') bytes.sbumpc();
@@ -126,18 +147,37 @@ bool Csv::is_only(std::size_t place) const {
          std::ranges::count(fields_, std::string_view()) == std::ssize(fields_) - 1;
 }
 
-bool Csv::next_row(const std::function<bool()>& is_data) {
+bool Csv::skips_comment(const std::function<bool()>& has_values) {
+  if (!is_comment(row_)) return false;
+  if (!has_values || !split(row_, separator_, fields_) || !has_values()) return true;
+  if (!field(0).starts_with("# ")) return false;
+  comments_.push_back(line_);
+  return true;
+}
+
+void Csv::join_quoted_lines() {
+  const std::int64_t first = line_;
+  while (!split(row_, separator_, fields_)) {
+    row_.push_back('\n');
+    if (!append_line())
+      fail(fmt::format("the file ends inside a quoted value, which begins in line {}", first));
+    if (row_.size() > kLongestRow / 2) fail_at(first, "a quote in this line is not closed");
+  }
+  if (!may_be_several_rows(row_, fields_, separator_, std::ssize(header_))) return;
+  fail_at(first, fmt::format("quotes make one row of lines {} to {}, which may be several: delete a stray "
+                             "quote or ditto mark, or else put the value on one line",
+                             first, line_));
+}
+
+bool Csv::next_row(const std::function<bool()>& has_values) {
   const auto is_empty = [](std::string_view field) { return field.empty(); };
   const auto is_heading = [](std::string_view field, const std::string& heading) {
     return field.size() == heading.size() && (field.empty() || field[0] > '9') &&
            text::lower(field) == text::lower(heading);
   };
   while (read_line()) {
-    if (is_comment(row_) && !(is_data && split(row_, separator_, fields_) && is_data())) continue;
-    while (!split(row_, separator_, fields_)) {
-      row_.push_back('\n');
-      if (!append_line()) fail("the file ends inside a quoted value");
-    }
+    if (skips_comment(has_values)) continue;
+    if (!split(row_, separator_, fields_)) join_quoted_lines();
     if (std::ranges::all_of(fields_, is_empty) || std::ranges::equal(fields_, header_, is_heading)) continue;
     if (std::ssize(fields_) > std::ssize(header_) &&
         !std::all_of(fields_.begin() + std::ssize(header_), fields_.end(), is_empty)) {
@@ -146,6 +186,14 @@ bool Csv::next_row(const std::function<bool()>& is_data) {
     return true;
   }
   return false;
+}
+
+void note_left_out(std::string& words, std::string_view what, std::span<const std::int64_t> lines) {
+  constexpr std::size_t kMostShown = 10;
+  if (lines.empty()) return;
+  words += fmt::format("{}Left out as {}: line {}{}.", words.empty() ? "" : " ", what,
+                       fmt::join(lines.first(std::min(lines.size(), kMostShown)), ", "),
+                       lines.size() > kMostShown ? " and more" : "");
 }
 
 }  // namespace ranpool::config

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <istream>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,11 @@ class Csv {
   /// to the start of the stream.
   bool try_header(std::string_view separators, const std::function<bool(const Fields&)>& is_header);
   /// Goes to the next row that is neither empty nor the header again, as when files are joined.
-  /// Rows that begin with `#` are comments, unless `is_data` says otherwise.
-  bool next_row(const std::function<bool()>& is_data = {});
+  /// A line that begins with `#` is a comment. Of those that `has_values`, `#12,100` is a row and `# 12,100`
+  /// is not.
+  bool next_row(const std::function<bool()>& has_values = {});
+  /// The lines of the comments that had values.
+  std::span<const std::int64_t> comments() const { return comments_; }
 
   /// Empty beyond the row's end.
   std::string_view field(std::size_t place) const { return place < fields_.size() ? fields_[place] : ""; }
@@ -45,6 +49,8 @@ class Csv {
   bool append_line();
   bool read_line();
   bool read_title_line();
+  bool skips_comment(const std::function<bool()>& has_values);
+  void join_quoted_lines();
   void take_header(char separator);
 
   std::istream& in_;
@@ -54,6 +60,10 @@ class Csv {
   std::int64_t line_ = 0;
   std::string row_;
   Fields fields_;
+  std::vector<std::int64_t> comments_;
 };
+
+/// Adds a sentence to `words`, if there are such lines.
+void note_left_out(std::string& words, std::string_view what, std::span<const std::int64_t> lines);
 
 }  // namespace ranpool::config

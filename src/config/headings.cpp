@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <regex>
 
 #include "config/text.h"
 
@@ -115,6 +116,18 @@ bool may_be_no_unit(Column column, const std::string& heading, const std::string
          !text::lower(heading).ends_with(" in " + word);
 }
 
+/// Counters come in `0.1%` or `100 kHz`.
+bool has_scaled_unit(Column column, const std::string& heading) {
+  static const std::regex kScaled(R"(\b(0[.,]\d{1,9}|10{1,9}) ?(%|[a-z]{1,12}))");
+  const std::string words = text::lower(narrowed(heading));
+  return std::any_of(std::sregex_iterator(words.begin(), words.end(), kScaled), std::sregex_iterator(),
+                     [&](const std::smatch& match) {
+                       // `0-100%` is a range.
+                       return !match.prefix().str().ends_with("0-") &&
+                              unit_called(column, match[2]) != nullptr;
+                     });
+}
+
 std::string without_it(const ColumnFacts& facts) {
   if (!facts.key.empty()) return fmt::format("or else every row has the scenario's {}", facts.key);
   switch (facts.column) {
@@ -155,7 +168,8 @@ Headings::Headings(const Csv::Fields& fields, const SheetGuide& guide) {
   for (const auto& [column, name, key] : kColumns) {
     if (guide.headings[column].empty()) find_by_name(column);
   }
-  if (!has(kSite) && guide.headings[kSite].empty()) std::swap(found_[kSite], found_[kSiteId]);
+  names_sites_by_id_ = !has(kSite) && guide.headings[kSite].empty();
+  if (names_sites_by_id_) std::swap(found_[kSite], found_[kSiteId]);
 }
 
 std::vector<std::size_t> Headings::places_of(std::string_view heading) const {
@@ -212,7 +226,7 @@ bool Headings::is_header() const {
   return with_use(Use::kRead).size() + with_use(Use::kIgnored).size() > 1;
 }
 
-std::string Headings::fault(const SheetGuide& guide) const {
+std::string Headings::unit_fault() const {
   for (const auto& [column, name, key] : kColumns) {
     if (found_[column].has_two_units)
       return fmt::format("the heading {} has two units: leave one in it",
@@ -221,6 +235,18 @@ std::string Headings::fault(const SheetGuide& guide) const {
       return fmt::format(
           "{} in the heading {} may be its unit: put it in brackets if so, or else take it out",
           text::quote(word), text::quote(headings_[place(column)]));
+    if (has(column) && has_scaled_unit(column, headings_[place(column)]))
+      return fmt::format(
+          "the heading {} may have a factor before its unit: give the values in the plain unit, and take the "
+          "number out",
+          text::quote(headings_[place(column)]));
+  }
+  return "";
+}
+
+std::string Headings::fault(const SheetGuide& guide) const {
+  if (std::string cause = unit_fault(); !cause.empty()) return cause;
+  for (const auto& [column, name, key] : kColumns) {
     const std::string& heading = guide.headings[column];
     if (heading.empty() || has(column)) continue;
     return fmt::format("cells_columns.{} is {}, but the header has {} of that name", name,

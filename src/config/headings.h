@@ -21,6 +21,8 @@ class Headings {
   bool is_header() const;
   /// Why the sheet cannot be read under this header, and what to add to the scenario. Empty if it can.
   std::string fault(const SheetGuide& guide) const;
+  /// The part of `fault` that is about the headings' units.
+  std::string unit_fault() const;
   SheetReading reading() const;
   /// If the row has units and no numbers, it applies them and returns true. Throws InputError for a unit that
   /// it does not know, or that is not the heading's.
@@ -28,6 +30,8 @@ class Headings {
 
   bool has(Column column) const { return found_[column].place != kNowhere; }
   std::size_t place(Column column) const { return found_[column].place; }
+  /// Whether the only column for the site is its id, which then serves as its name.
+  bool names_sites_by_id() const { return names_sites_by_id_; }
   /// How many of the heading's unit make one of the column's: 1000 for kHz, and 100 for a percentage.
   double per_unit(Column column) const { return found_[column].per_unit; }
   /// Whether a value there would be passed over without the scenario's word.
@@ -52,6 +56,7 @@ class Headings {
   std::vector<std::string> headings_;
   std::vector<Use> uses_;
   ByColumn<Found> found_;
+  bool names_sites_by_id_ = false;
 };
 
 }  // namespace ranpool::config

@@ -26,11 +26,13 @@ struct Inventory {
     std::array<double, 2> utilisation{};  ///< by Direction: the share of that direction's PRBs
     std::optional<int> busy_hour = {};    ///< of the day, in which it has that utilisation
     std::string name = {};                ///< unique in its site; empty if the sheet names no cells
+    std::string id = {};                  ///< its `cell_id`, which `csv()` leaves out
   };
   struct Site {
     std::string name;
     Nanos fibre_delay = 0;
     std::vector<Carrier> carriers;
+    std::string id = {};  ///< its `site_id`, which `csv()` leaves out
   };
 
   std::vector<Site> sites;  ///< in the order of their first rows

@@ -32,14 +32,15 @@ class InventoryCsv {
         loads_(loads),
         guide_(guide),
         is_saved_(is_saved(bytes)),
-        in_(text::as_utf8(bytes)),
+        in_(text::decoded(bytes, name)),
         csv_(in_, name) {
     find_header();
     if (const std::string fault = headings_.fault(guide_); !fault.empty()) csv_.fail(fault);
   }
 
   Inventory read() {
-    while (csv_.next_row([this] { return hash_begins_a_name(); })) {
+    while (
+        csv_.next_row([this] { return has_values() || (csv_.columns() == 1 && csv_.field(0).size() > 1); })) {
       if (keys_.empty() && units_line_ == 0 && !Headings(csv_.fields(), guide_).is_header() &&
           headings_.take_units(csv_)) {
         units_line_ = csv_.line();
@@ -60,8 +61,8 @@ class InventoryCsv {
     tell_namesakes_apart();
     inventory_.reading = headings_.reading();
     if (units_line_ != 0) inventory_.reading.left_out = fmt::format("Units: line {}.", units_line_);
-    note_left_out("totals", totals_);
-    note_left_out("comments", comments_);
+    note_left_out(inventory_.reading.left_out, "totals", totals_);
+    note_left_out(inventory_.reading.left_out, "comments", csv_.comments());
     return std::move(inventory_);
   }
 
@@ -127,15 +128,6 @@ class InventoryCsv {
                                [&](Column column) { return !field(column).empty(); });
   }
 
-  /// `#12,100` is a site's row, and `# 12,100` and `#note` are comments.
-  bool hash_begins_a_name() {
-    const std::string_view first = csv_.field(0);
-    const bool is_row = has_values() || (csv_.columns() == 1 && first.size() > 1);
-    if (is_row && !first.starts_with("# ")) return true;
-    if (is_row) comments_.push_back(csv_.line());
-    return false;
-  }
-
   bool has_cell() const { return !field(kCell).empty() || !field(kCellId).empty(); }
 
   /// A merged site is empty too, and a remark on its carrier may well be `Average`. A label leads its row.
@@ -177,8 +169,10 @@ class InventoryCsv {
       const std::string words = text::lower(label);
       const bool says_total =
           words.ends_with(" total") || (words.starts_with("total") && names_a_total(label));
-      if (is_key || field(kSite).empty() ? !may_name_a_total(label) && !names_a_total(label) : !says_total)
-        continue;
+      const bool is_label = is_key || (place == 0 && field(kSite).empty() && !has_cell());
+      const bool may_be_total =
+          is_key || field(kSite).empty() ? may_name_a_total(label) || names_a_total(label) : says_total;
+      if (!may_be_total && !(is_label && may_name_a_statistic(label))) continue;
       csv_.fail(fmt::format(
           "{} may be a total: delete the row if so, or else change those words or give the site a site_id",
           text::quote(label)));
@@ -203,15 +197,6 @@ class InventoryCsv {
       if (rows > 1 && sum == width() && rows >= inventory_.sites[last_].carriers.size()) return true;
     }
     return false;
-  }
-
-  void note_left_out(std::string_view what, std::span<const std::int64_t> lines) {
-    constexpr std::size_t kMostShown = 10;
-    if (lines.empty()) return;
-    std::string& left_out = inventory_.reading.left_out;
-    left_out += fmt::format("{}Left out as {}: line {}{}.", left_out.empty() ? "" : " ", what,
-                            fmt::join(lines.first(std::min(lines.size(), kMostShown)), ", "),
-                            lines.size() > kMostShown ? " and more" : "");
   }
 
   void tell_namesakes_apart() {
@@ -342,7 +327,7 @@ class InventoryCsv {
     if (is_new && numbers_.size() > kMostSites) csv_.fail(fmt::format("there are over {} sites", kMostSites));
     if (is_new) {
       if (key.name.empty()) key.name = key.id;
-      inventory_.sites.push_back({key.name, -1, {}});
+      inventory_.sites.push_back({key.name, -1, {}, key.id});
       keys_.push_back(key);
     }
     const Key& first = keys_[last_ = entry->second];
@@ -400,6 +385,7 @@ class InventoryCsv {
     }
     Inventory::Carrier its = carrier();
     its.name = cell_name(of);
+    its.id = text::one_line(field(kCellId));
     of.carriers.push_back(its);
     const std::optional<double> km = number(kFibre, "km");
     if (!km) return;
@@ -422,7 +408,6 @@ class InventoryCsv {
   std::map<std::pair<std::size_t, std::string>, std::int64_t> cells_;
   std::int64_t units_line_ = 0;
   std::vector<std::int64_t> totals_;
-  std::vector<std::int64_t> comments_;
   bool repeats_names_ = false;  ///< so the file has no merged cells
   std::size_t last_ = 0;
   std::vector<double> widths_;  ///< of each row, in the sheet's unit

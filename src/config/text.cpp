@@ -8,9 +8,12 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <cmath>
+#include <memory>
 #include <numeric>
+#include <system_error>
 #include <vector>
 
+#include "base/error.h"
 #include "base/random.h"
 
 namespace ranpool::config::text {
@@ -40,6 +43,26 @@ std::size_t unlikeness(std::string_view typed, std::string_view name) {
   return std::min(edit_distance(typed, name), edit_distance(last_part(typed), last_part(name)) + 2);
 }
 
+/// Calls `on_bad_byte` with the text before each byte that it replaces.
+std::string convert(std::string bytes, const auto& on_bad_byte) {
+  const bool wide = bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF");
+  iconv_t converter = iconv_open("UTF-8", wide ? "UTF-16" : "UTF-8");
+  if (reinterpret_cast<std::intptr_t>(converter) == -1)
+    throw std::system_error(errno, std::generic_category(), "iconv_open");
+  const std::unique_ptr<void, int (*)(iconv_t)> owner(converter, iconv_close);
+  std::string out(2 * bytes.size(), 0);
+  char* from = bytes.data();
+  char* to = out.data();
+  std::size_t left = bytes.size();
+  std::size_t room = out.size();
+  for (; iconv(converter, &from, &left, &to, &room) == SIZE_MAX; ++from, --left, --room) {
+    on_bad_byte(std::string_view(out.data(), to));
+    *to++ = '?';
+  }
+  out.resize(out.size() - room);
+  return out;
+}
+
 }  // namespace
 
 std::string_view trimmed(std::string_view text) {
@@ -63,22 +86,16 @@ std::optional<double> number(std::string_view text) {
   return value;
 }
 
+std::string decoded(const std::string& bytes, std::string_view name) {
+  return convert(bytes, [&](std::string_view before) {
+    throw InputError(fmt::format(
+        "{}:{}: this is not UTF-8 text, and nothing tells which code page it has; save it as CSV in UTF-8",
+        name, 1 + std::max(std::ranges::count(before, '\n'), std::ranges::count(before, '\r'))));
+  });
+}
+
 std::string as_utf8(const std::string& bytes) {
-  const bool wide = bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF");
-  for (const char* encoding : {wide ? "UTF-16" : "UTF-8", "WINDOWS-1252", "ISO-8859-1"}) {
-    std::string in = bytes;
-    std::string out(3 * bytes.size(), 0);
-    char* from = in.data();
-    char* to = out.data();
-    std::size_t left = in.size();
-    std::size_t room = out.size();
-    iconv_t converter = iconv_open("UTF-8", encoding);
-    if (reinterpret_cast<std::intptr_t>(converter) == -1) continue;
-    iconv(converter, &from, &left, &to, &room);
-    iconv_close(converter);
-    if (left == 0) return out.erase(out.size() - room);
-  }
-  return bytes;
+  return convert(bytes, [](std::string_view /*before*/) {});
 }
 
 std::string one_line(std::string_view field) {

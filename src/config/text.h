@@ -13,7 +13,10 @@ std::string_view trimmed(std::string_view text);
 std::string lower(std::string_view text);
 /// The whole text as a finite decimal number.
 std::optional<double> number(std::string_view text);
-/// A file's text, which Windows may have saved as UTF-16 or in its western code page.
+/// The text of the file `name`, which is UTF-8 or marked as UTF-16. Throws InputError for any other: nothing
+/// in a file tells its code page.
+std::string decoded(const std::string& bytes, std::string_view name);
+/// The same with `?` for each byte that is no text, where those can only be in comments and captions.
 std::string as_utf8(const std::string& bytes);
 /// A CSV field as one line, with single plain spaces, and its doubled quotes single.
 std::string one_line(std::string_view field);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "config/caseless.h"
 #include "config/text.h"
 
 namespace ranpool::config {
@@ -52,6 +53,18 @@ bool may_name_a_total(std::string_view field) {
   const std::string first = label.substr(0, label.find(' '));
   // Streets are called Mean.
   return (first != "mean" && is_a_totals_word(first)) || is_a_totals_word(label.substr(label.rfind(' ') + 1));
+}
+
+bool may_name_a_statistic(std::string_view field) {
+  constexpr std::string_view kLabels =
+      ", all, all cells, overall, summary, max, maximum, min, minimum, median, std dev, stdev, mittelwert, "
+      "durchschnitt, insgesamt, alle, moyenne, médiane, somme, promedio, média, media, mediana, suma, soma, "
+      "somma, gemiddelde, medel, średnia, razem, toplam, ortalama, итого, итог, общий итог, всего, сумма, "
+      "среднее, 平均, 平均值, 合计, 总计, 小计, 汇总, 合計, 総計, 總計, 小計, 最大, 最小, 最大值, 最小值, "
+      "합계, 총합계, 평균,";
+  const std::string label =
+      text::caseless(text::one_line(field.substr(0, field.find_last_not_of(":.*") + 1)));
+  return kLabels.find(", " + label + ",") != std::string_view::npos;
 }
 
 }  // namespace ranpool::config

@@ -183,10 +183,16 @@ TEST_F(Cells, ReadTheSameHoweverTheyWereSaved) {
            expected,
            wide,
            std::string("Site list\r\n\r\nNote;Site;Bandwidth (MHz);Fibre km;UL PRB util (%);SCS\r\n"
-                       "x;Gen\xE8ve, \"A\";100 MHz;2,5;12,5;30\r\n;;20;;50 %;30 kHz\r\n;;;;;\r\n"),
+                       "x;Gen\xC3\xA8ve, \"A\";100 MHz;2,5;12,5;30\r\n;;20;;50 %;30 kHz\r\n;;;;;\r\n"),
        }) {
     EXPECT_EQ(load(csv, {"cells_ignore=note"}).inventory.csv(), expected) << csv;
   }
+}
+
+// W1672.
+TEST_F(Cells, InACodePageAreRefusedByLine) {
+  EXPECT_THAT(error_of("Site list\r\n\r\nSite;prbs\r\nGen\xE8ve;51\r\n"),
+              HasSubstr("cells.csv:4: this is not UTF-8 text"));
 }
 
 TEST_F(Cells, ARowThatCannotBeServedIsRefusedByLineAndCause) {

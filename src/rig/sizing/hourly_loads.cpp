@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <sstream>
 
 #include "base/error.h"
@@ -18,12 +19,73 @@ using config::Column;
 
 constexpr double kUnread = -1;
 
+/// A site or a cell as a row gives it, in any letter case. Either part may be empty.
+struct Label {
+  Label() = default;
+  Label(std::string_view its_name, std::string_view its_id)
+      : name(text::caseless(text::one_line(its_name))), id(text::caseless(text::one_line(its_id))) {}
+
+  bool empty() const { return name.empty() && id.empty(); }
+  bool operator==(const Label&) const = default;
+
+  std::string name;
+  std::string id;
+};
+
+/// The sheet's sites, or the cells of one.
+class Roll {
+ public:
+  explicit Roll(const auto& members) {
+    for (const auto& member : members) {
+      const Label& label = labels_.emplace_back(member.name, member.id);
+      const int index = static_cast<int>(labels_.size()) - 1;
+      if (!label.id.empty()) ids_.emplace(label.id, index);
+      names_[label.name].push_back(index);
+      if (const std::string mark = namesake_mark(label); label.name.ends_with(mark))
+        names_[label.name.substr(0, label.name.size() - mark.size())].push_back(index);
+    }
+  }
+
+  bool has_ids() const { return !ids_.empty(); }
+
+  /// Those that agree with all that the row and the sheet both say.
+  std::vector<int> find(const Label& row) const {
+    if (row.id.empty()) return called(row.name);
+    if (ids_.empty()) {
+      if (row.name.empty()) return called(row.id);
+      const std::string marked = row.name + namesake_mark(row);
+      return called(names_.contains(marked) ? marked : row.name);
+    }
+    const auto found = ids_.find(row.id);
+    if (found == ids_.end()) return {};
+    const bool has_no_name = row.name.empty() || labels_[found->second].name == row.id;
+    if (has_no_name || std::ranges::count(called(row.name), found->second) > 0) return {found->second};
+    return {};
+  }
+
+ private:
+  /// What the sheet adds to a name that several bear.
+  static std::string namesake_mark(const Label& label) { return " (" + label.id + ")"; }
+
+  std::vector<int> called(const std::string& name) const {
+    const auto found = names_.find(name);
+    return found == names_.end() ? std::vector<int>() : found->second;
+  }
+
+  std::vector<Label> labels_;
+  std::map<std::string, int> ids_;
+  std::map<std::string, std::vector<int>> names_;
+};
+
 class HourlyCsv {
  public:
   HourlyCsv(const Scenario& scenario, const std::string& bytes, const std::string& name)
-      : scenario_(scenario), name_(name), in_(text::as_utf8(bytes)), csv_(in_, name) {
-    for (const Inventory::Site& site : scenario.inventory.sites)
-      sites_.try_emplace(text::caseless(site.name), &site - scenario.inventory.sites.data());
+      : scenario_(scenario),
+        name_(name),
+        in_(text::decoded(bytes, name)),
+        csv_(in_, name),
+        sites_(scenario.inventory.sites) {
+    for (const Inventory::Site& site : scenario.inventory.sites) cells_.emplace_back(site.carriers);
     const auto lacks = [&](const config::Csv::Fields& fields) {
       headings_ = config::Headings(fields, guide_for(fields));
       note_unread(fields);
@@ -34,16 +96,20 @@ class HourlyCsv {
       return missing;
     };
     csv_.find_header(lacks, "the columns site, hour, ul_prb_util and dl_prb_util", kNeeded.size());
+    if (const std::string fault = headings_.unit_fault(); !fault.empty()) csv_.fail(fault);
   }
 
   HourlyLoads read() {
     HourlyLoads loads{std::vector<std::optional<Hours>>(scenario_.settings.carriers()), ""};
     Hours unread;
     unread.fill({kUnread, kUnread});
-    while (csv_.next_row()) {
+    const auto has_values = [this] { return config::hour_of_day(field(Column::kBusyHour)).has_value(); };
+    for (bool is_first = true; csv_.next_row(has_values); is_first = false) {
+      if (is_first && !has_values() && headings_.take_units(csv_)) continue;
       const std::optional<int> hour = config::hour_of_day(field(Column::kBusyHour));
       if (!hour) fail(Column::kBusyHour, config::kNotAnHour);
       const std::array row = {utilisation(Column::kUplink), utilisation(Column::kDownlink)};
+      take_site(*hour);
       refuse_unread_cell();
       for (const CarrierId id : carriers()) {
         std::optional<Hours>& hours = loads.carriers[id];
@@ -69,6 +135,7 @@ class HourlyCsv {
     for (const auto& [place, heading] : unread_) {
       if (!heading.empty()) loads.reading += fmt::format(" Its column {} is left out.", text::quote(heading));
     }
+    config::note_left_out(loads.reading, "comments", csv_.comments());
     return loads;
   }
 
@@ -104,7 +171,7 @@ class HourlyCsv {
     if (headings_.has(Column::kCell) || headings_.has(Column::kCellId)) return;
     for (const auto& [place, heading] : unread_) {
       const std::string value = text::caseless(text::one_line(csv_.field(place)));
-      for (const Inventory::Carrier& carrier : scenario_.inventory.sites[site()].carriers) {
+      for (const Inventory::Carrier& carrier : scenario_.inventory.sites[site_].carriers) {
         if (value.empty() || value != text::caseless(carrier.name)) continue;
         csv_.fail(
             fmt::format("{} under {} is the name of a cell: head that column `cell`, or delete it if each "
@@ -131,34 +198,60 @@ class HourlyCsv {
     return share;
   }
 
-  /// What the sheet may call the row's site or cell, in the order to try: it tells namesakes apart by their
-  /// ids.
-  std::array<std::string, 2> names(Column name, Column id) const {
-    const auto word = [&](Column column) { return text::caseless(text::one_line(field(column))); };
-    return {fmt::format("{} ({})", word(name), word(id)), word(name)};
+  Label site_label() const {
+    if (headings_.names_sites_by_id()) return {"", field(Column::kSite)};
+    return {field(Column::kSite), field(Column::kSiteId)};
+  }
+  Label cell_label() const { return {field(Column::kCell), field(Column::kCellId)}; }
+
+  int only_one(const Roll& roll, const Label& label, Column name, Column id, std::string_view if_none) const {
+    const auto& of_sheet = scenario_.inventory.reading.headings;
+    if (label.name.empty() && !roll.has_ids() && !of_sheet[name].empty() && !of_sheet[id].empty()) {
+      csv_.fail(fmt::format(
+          "the row has only a {}, and a saved scenario keeps none: name the sheet itself in `cells`",
+          name_of(id)));
+    }
+    const std::vector<int> found = roll.find(label);
+    if (found.size() == 1) return found.front();
+    const bool has_both = !label.name.empty() && !label.id.empty();
+    fail(field(name).empty() ? id : name,
+         fmt::format("{}{}", has_both ? fmt::format("with {} {}, ", name_of(id), text::quote(field(id))) : "",
+                     found.empty()
+                         ? std::string(if_none)
+                         : fmt::format("and the scenario's sheet has several of that name: give its {}",
+                                       name_of(id))));
   }
 
-  int site() const {
-    for (const std::string& name : names(Column::kSite, Column::kSiteId)) {
-      if (const auto found = sites_.find(name); found != sites_.end()) return found->second;
+  /// A spreadsheet leaves a merged cell empty in all but its first row. An hour's total has no site either.
+  void take_site(int hour) {
+    const Label site = site_label();
+    const Label cell = cell_label();
+    if (!site.empty()) {
+      repeats_sites_ |= site == last_site_;
+      site_ =
+          only_one(sites_, site, Column::kSite, Column::kSiteId, "which the scenario's sheet does not have");
+    } else if (site_ < 0 || repeats_sites_ || cell.empty() != last_cell_.empty() ||
+               (cell == last_cell_ && hour == last_hour_)) {
+      csv_.fail(
+          "the row has no site, and does not look like more of the one above: name each row's site and cell, "
+          "or delete this one if it is a total");
     }
-    fail(Column::kSite, "which the scenario's sheet does not have");
+    last_site_ = site;
+    last_cell_ = cell;
+    last_hour_ = hour;
   }
 
   /// The row's cell, or without one all of its site's.
   std::vector<CarrierId> carriers() const {
-    const int its_site = site();
-    const Column column = field(Column::kCell).empty() ? Column::kCellId : Column::kCell;
-    for (const std::string& cell : names(column, Column::kCellId)) {
-      std::vector<CarrierId> ids;
-      CarrierId id = its_site * scenario_.settings.carriers_per_site;
-      for (const Inventory::Carrier& carrier : scenario_.inventory.sites[its_site].carriers) {
-        if (cell.empty() || cell == text::caseless(carrier.name)) ids.push_back(id);
-        ++id;
-      }
-      if (!ids.empty()) return ids;
+    const CarrierId first = site_ * scenario_.settings.carriers_per_site;
+    if (const Label cell = cell_label(); !cell.empty()) {
+      return {
+          static_cast<CarrierId>(first + only_one(cells_[site_], cell, Column::kCell, Column::kCellId,
+                                                  "which that site does not have in the scenario's sheet"))};
     }
-    fail(column, "which that site does not have in the scenario's sheet");
+    std::vector<CarrierId> ids(scenario_.inventory.sites[site_].carriers.size());
+    std::iota(ids.begin(), ids.end(), first);
+    return ids;
   }
 
   const Scenario& scenario_;
@@ -167,7 +260,13 @@ class HourlyCsv {
   config::Csv csv_;
   config::Headings headings_;
   std::map<std::size_t, std::string> unread_;  ///< headings, by their place
-  std::map<std::string, int> sites_;
+  Roll sites_;
+  std::vector<Roll> cells_;  ///< by site
+  int site_ = -1;            ///< of the row
+  Label last_site_;
+  Label last_cell_;
+  int last_hour_ = 0;
+  bool repeats_sites_ = false;  ///< so the file has no merged cells
 };
 
 }  // namespace
