@@ -173,6 +173,12 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
                       "the commands that this one lacks and run `ranpool pool advance DIR {1}`",
                       store_->name(), obeyed_->version(), pool_map.version()));
     }
+    const bool may_write = has_server() || (process_.turns != nullptr && !is_in_du());
+    if (may_write && obeyed_ && pool_map.restore_drained(obeyed_->members())) {
+      pool_map.next_version();
+      store_->replace(stored, pool_map.json(), stop);
+      return follow_map(stop);
+    }
     // First, so that a node that is called back into service knows since when.
     process_.known_map->learn(pool_map.members());
     obey(pool_map);

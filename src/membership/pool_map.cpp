@@ -54,7 +54,7 @@ PoolMap::PoolMap(const protocol::Settings& settings, const std::string& json) : 
   for (const auto& [node, state] : exceptions_) {
     if (state == State::kOut && version_ > 0 && !has_dates_) since_[node] = version_;
   }
-  for (const auto& [key, dates] : {std::pair{"since", &since_}, std::pair{"called", &called_}}) {
+  for (const auto& [key, dates] : {std::pair{"since", &since_}, std::pair{"called", &called_}, std::pair{"advanced", &advanced_}}) {
     const Json stored = document.value(key, Json::object());
     if (!stored.is_object()) throw InputError(fmt::format("'{}' must give nodes with versions", key));
     for (const auto& [name, value] : stored.items()) {
@@ -106,6 +106,7 @@ std::string PoolMap::json() const {
   if (named.applied_ns != 0) document["applied_ns"] = named.applied_ns;
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, version] : called_) document["called"][node.name()] = version;
+  for (const auto& [node, version] : advanced_) document["advanced"][node.name()] = version;
   for (const auto& [node, drained] : drained_) {
     Ordered heirs = Ordered::array();
     for (const auto& [server, boot] : drained.heirs) heirs.push_back({{"server", server}, {"boot", boot}});
@@ -158,7 +159,26 @@ void PoolMap::advance_to(std::int64_t known) {
   for (auto& [node, exception] : exceptions_) {
     if (node.kind() == NodeKind::kServer) called_[node] = version_;
     if (exception == State::kDrained) exception = State::kDraining;
+    if (exception == State::kDraining) advanced_[node] = version_;
   }
+}
+
+// No node has seen a later version than `last`, so none of these can have been called back.
+bool PoolMap::restore_drained(const node::Members& last) {
+  bool has_changed = false;
+  for (const auto& [node, term] : last.terms) {
+    const auto advanced = advanced_.find(node);
+    if (!term.is_drained || state(node) != State::kDraining || advanced == advanced_.end() ||
+        advanced->second - 1 != last.version)
+      continue;
+    set(node, State::kDrained);
+    note_drained(node, term.drained);
+    // The ledgers know a drain by this date.
+    called_.erase(node);
+    if (term.called != 0) called_[node] = term.called;
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 node::Members PoolMap::members() const {
@@ -232,6 +252,7 @@ void PoolMap::set(NodeId node, State state) {
   if (node.kind() == NodeKind::kServer && state == State::kIn && this->state(node) != State::kIn)
     called_[node] = version_ + 1;
   if (state < State::kDrained) drained_.erase(node);
+  advanced_.erase(node);
   exceptions_[node] = state;
   if (state == State::kIn) exceptions_.erase(node);
 }

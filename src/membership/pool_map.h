@@ -43,6 +43,9 @@ class PoolMap {
   /// For a store that has gone back, so that nodes that know `known` take this map for a newer one. What it
   /// says of when nodes went may be too early, so that is moved to the next version too.
   void advance_to(std::int64_t known);
+  /// Takes back the doubts of `advance_to` about nodes that had drained, if `last` is the very version that it
+  /// was given. Returns whether that is a change, for the next version.
+  bool restore_drained(const node::Members& last);
   /// Has all nodes take the settings' version of the configuration.
   void name_configuration() { configuration_ = std::max(configuration_, settings_->revision()); }
   State state(NodeId node) const;
@@ -92,6 +95,8 @@ class PoolMap {
   std::map<int, int> homes_;                   ///< of the sites that have been moved
   std::map<NodeId, live::Address> addresses_;
   std::map<NodeId, node::Drained> drained_;
+  /// Of the nodes that have been draining ever since an `advance_to`, the version that this made.
+  std::map<NodeId, node::MapVersion> advanced_;
   Retired retired_;
   bool has_dates_ = true;  ///< they were stored, and not assumed
 };

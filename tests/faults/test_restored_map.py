@@ -80,6 +80,28 @@ class RestoredMap(FaultTest):
         pool.expect_service()
         self.expect_all_since(pool, since)
 
+    def test_nodes_that_were_drained_and_stopped_stay_so_after_a_restore(self) -> None:
+        pool = self.serving(Pool(servers=4, sites=2, etcd=True))
+        assert pool.etcd
+        off = [*pool.servers[2:], pool.sites[1]]
+        pool.drain(*off)
+        pool.stop(*off)
+        snapshot = pool.etcd.snapshot()
+        pool.drain(pool.site)
+        pool.add(pool.site)
+        pool.until_map_is_read(*pool.running())
+        version = pool.map_version()
+        pool.etcd.restore(snapshot)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.command("advance", version)
+        pool.expect("none is left draining", lambda: "draining" not in pool.command("status").output)
+        pool.serve()
+        pool.power_off(pool.site)
+        pool.start(pool.site)
+        pool.expect_service()
+        pool.expect("its users end", lambda: not pool.upper.metric("orphaned_users"))
+        pool.judge()
+
     def test_application_is_restored_after_a_power_cut_from_before_two_spares_joined(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
         joined = pool.servers[2:]

@@ -113,6 +113,23 @@ TEST_P(StoreTest, AdvancingHasADrainedNodeSaySoAgain) {
   EXPECT_EQ(pool_map.state(kServer), State::kDraining);
 }
 
+TEST_P(StoreTest, OnlyTheLastVersionBeforeAnAdvanceVouchesForADrain) {
+  PoolMap pool_map = set(kServer, State::kDrained);
+  pool_map.advance_to(7);
+  pool_map = PoolMap(settings, pool_map.json());
+  const node::Members::Term drained{.is_drained = true, .called = 4, .drained = {9, {{0, 5}}}};
+  EXPECT_FALSE(pool_map.restore_drained({6, {{kServer, drained}}}));
+  EXPECT_FALSE(pool_map.restore_drained({7, {{kServer, {.called = 4}}}}));
+
+  PoolMap called_back = pool_map;
+  called_back.set(kServer, State::kIn);
+  called_back.set(kServer, State::kDraining);
+  EXPECT_FALSE(called_back.restore_drained({7, {{kServer, drained}}}));
+
+  EXPECT_TRUE(pool_map.restore_drained({7, {{kServer, drained}}}));
+  EXPECT_EQ(pool_map.members().of(kServer), drained);
+}
+
 TEST_P(StoreTest, AdvancingAddsNobodyAnew) {
   set(kServer, State::kOut);
   PoolMap pool_map = set(kServer, State::kIn);
