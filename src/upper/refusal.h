@@ -18,6 +18,8 @@ class Refusal {
     bool operator==(const Words&) const = default;
   };
 
+  /// `is_served` is as in `bars`.
+  void note_try(bool is_served) { has_fenced_ = is_served; }
   /// Returns whether it is the first since the node last served the site.
   bool note_failure(node::Term term, const Words& words, Slot now, bool is_stall) {
     // A node may resume each time, and fail only later.
@@ -27,6 +29,8 @@ class Refusal {
     failing_for_ = failures_ == 0 ? 0 : std::max<Slot>(failing_for_ + (now - at_ - served) - served, 0);
     // Each try writes to the store, which may keep every revision. So they grow rare: under 500 in a year.
     rest_ = std::max(is_stall ? patience() : 0, failing_for_ / 32);
+    const int fenced = std::exchange(has_fenced_, false) ? 1 : 0;
+    truce_ = failures_ == 0 ? kFirstTruce : std::min(truce_ << fenced, kLongestTruce);
     doublings_ = std::min(failures_++, kMostDoublings);
     stalls_ += is_stall ? 1 : 0;
     at_ = now;
@@ -46,8 +50,7 @@ class Refusal {
   }
   /// A try fences the site's holder, so one that serves is left in peace for far longer.
   bool bars(const Words& words, Slot now, bool is_served) const {
-    const Slot pause =
-        is_served ? kFirstTruce << doublings_ : std::min(kFirstPause << doublings_, kLongestPause);
+    const Slot pause = is_served ? truce_ : std::min(kFirstPause << doublings_, kLongestPause);
     return stands() && words == words_ && now - at_ < std::max(pause, rest_);
   }
   /// For how long the application may stall. It grows, so that one which is as slow on every node gets done.
@@ -67,6 +70,8 @@ class Refusal {
   Slot ended_ = 0;
   Slot failing_for_ = 0;
   Slot rest_ = 0;  ///< the least pause. After a stall, the other nodes thus come first
+  Slot truce_ = kFirstTruce;
+  bool has_fenced_ = false;  ///< a node that served, with its latest try
   int failures_ = 0;
   int doublings_ = 0;
   int stalls_ = 0;

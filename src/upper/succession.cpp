@@ -122,6 +122,12 @@ int Succession::rank_for(int site) const {
   return (is_candidate(home) ? 1 : 0) + (before + site / context_.settings.uppers) % others;
 }
 
+bool Succession::is_served_elsewhere(int site) const {
+  const int holder = holder_of(site);
+  return holder != self() && attendance_.absence_of(holder) < Attendance::kGoneAfter &&
+         !is_given_up(sites_[site].stored.holder);
+}
+
 bool Succession::wants(int site) const {
   const Site& its = sites_[site];
   const int holder = holder_of(site);
@@ -129,10 +135,12 @@ bool Succession::wants(int site) const {
   const Slot absence = attendance_.absence_of(holder);
   const bool is_gone = absence >= Attendance::kGoneAfter;
   const bool is_free = is_given_up(its.stored.holder);
-  if (its.refusal.bars(words_on(its), boots_.now(), holder != self() && !is_gone && !is_free)) return false;
+  if (its.refusal.bars(words_on(its), boots_.now(), is_served_elsewhere(site))) return false;
   // Another start of this node may have the address.
   if (holder == self()) return its.stored.holder == its.at_start || attendance_.hears_any();
-  if (attendance_.fit_for() == 0 || !takes_sites(self())) return false;
+  // A draining node has not left until another serves the site.
+  const bool is_left_with_it = seat_of(site) != nullptr && !is_served_elsewhere(site);
+  if (attendance_.fit_for() == 0 || !(takes_sites(self()) || is_left_with_it)) return false;
   // The servers remember a term that the store has lost, and a holder that runs enters itself again.
   if (its.stored.holder.term == 0 && !(is_gone && its.highest != 0)) {
     // Its node shares no storage, or has yet to say. Then it takes the operator's word.
@@ -197,6 +205,7 @@ void Succession::ask_for(int site) {
   }
   if (its.asked == its.stored && context_.host.turns().has_swap(site)) return;
   its.asked = its.stored;
+  its.refusal.note_try(is_served_elsewhere(site));
   its.taken_from = holder;
   its.taken_from.upper = holder_of(site);
   node::Turn next = its.stored;

@@ -71,6 +71,7 @@ class Succession {
   bool ends_with(int site) const;
   /// How many nodes come before this one for the site, leaving out its holder.
   int rank_for(int site) const;
+  bool is_served_elsewhere(int site) const;
   bool wants(int site) const;
   /// Whether its holder is gone only in the view of a few servers.
   bool may_be_served_apart(int site) const;

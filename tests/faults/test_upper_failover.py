@@ -287,3 +287,21 @@ class UpperFailover(FaultTest):
         ran = ranpool("check", "run", check=False)
         promises = read_json("run/report.json")["promises"]
         self.assertLessEqual({name for name, held in promises.items() if not held}, {"on_time"}, ran.output)
+
+    def test_draining_upper_takes_back_a_site_that_no_other_can_serve(self) -> None:
+        pool = self.serving(sharing(3))
+        leaving, heir, dead = pool.uppers
+        pool.kill(dead)
+        pool.until("the first takes its site", lambda: leaving.metric("sites_held") == 2)
+        for upper in heir, leaving:
+            upper.host.fail_disk("storage/site-2", writes=True)
+        pool.until("both fail with it", lambda: "cannot take site-2" in heir.log())
+        pool.command("drain", leaving)
+        pool.until_map_is_read(leaving, heir)
+        leaving.host.fail_disk()
+        expect_served_by(pool, leaving, pool.sites[2])
+        heir.host.fail_disk()
+        pool.kill(heir)
+        pool.start(heir)
+        pool.expect("the drain ends", lambda: leaving.metric("out_of_service"))
+        pool.judge()

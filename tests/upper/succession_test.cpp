@@ -140,6 +140,21 @@ TEST_F(Heirs, ASiteThatAllHaveFailedWithGoesToTheFirstThatIsWell) {
   EXPECT_THAT(after(millis(2100)), ElementsAre(1, 1, 2));
 }
 
+TEST_F(Heirs, TriesWhileNobodyServedASiteDoNotHoldUpItsReturn) {
+  for (SharingApplication& application : applications) application.broken = {0};
+  stage.run_for(millis(3000));
+  applications[1].broken = {};
+  EXPECT_THAT(after(millis(2100)), ElementsAre(1, 2, 1));
+  applications[0].broken = {};
+  EXPECT_THAT(after(millis(4100)), ElementsAre(2, 1, 1));
+}
+
+TEST_F(Heirs, EachTryThatFencesAServingNodeDoublesThePause) {
+  applications[0].broken = {0};
+  stage.run_for(millis(11'500));
+  EXPECT_EQ(applications[1].claims[0], 2);
+}
+
 TEST_F(Heirs, ASiteWhoseSyncHangsGoesToAnotherNode) {
   kill(0);
   applications[1].hung = {0};
