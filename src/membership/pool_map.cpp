@@ -54,7 +54,8 @@ PoolMap::PoolMap(const protocol::Settings& settings, const std::string& json) : 
   for (const auto& [node, state] : exceptions_) {
     if (state == State::kOut && version_ > 0 && !has_dates_) since_[node] = version_;
   }
-  for (const auto& [key, dates] : {std::pair{"since", &since_}, std::pair{"called", &called_}, std::pair{"advanced", &advanced_}}) {
+  for (const auto& [key, dates] :
+       {std::pair{"since", &since_}, std::pair{"called", &called_}, std::pair{"advanced", &advanced_}}) {
     const Json stored = document.value(key, Json::object());
     if (!stored.is_object()) throw InputError(fmt::format("'{}' must give nodes with versions", key));
     for (const auto& [name, value] : stored.items()) {

@@ -43,8 +43,8 @@ class PoolMap {
   /// For a store that has gone back, so that nodes that know `known` take this map for a newer one. What it
   /// says of when nodes went may be too early, so that is moved to the next version too.
   void advance_to(std::int64_t known);
-  /// Takes back the doubts of `advance_to` about nodes that had drained, if `last` is the very version that it
-  /// was given. Returns whether that is a change, for the next version.
+  /// Takes back the doubts of `advance_to` about nodes that had drained, if `last` is the very version that
+  /// it was given. Returns whether that is a change, for the next version.
   bool restore_drained(const node::Members& last);
   /// Has all nodes take the settings' version of the configuration.
   void name_configuration() { configuration_ = std::max(configuration_, settings_->revision()); }

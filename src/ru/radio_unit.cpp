@@ -1,6 +1,7 @@
 #include "ru/radio_unit.h"
 
 #include "protocol/clock_check.h"
+#include "protocol/knock_messages.h"
 #include "protocol/subject.h"
 #include "ru/downlink_gate.h"
 #include "ru/site_drain.h"
@@ -86,10 +87,27 @@ class RadioUnit final : public node::Node {
         custody_.hear_upper(datagram);
         return clock_.on_datagram(datagram);
       default:
+        if (first_type_of(datagram) == Knock::kType) return answer_knock(datagram);
         clock_.overhear(datagram);
         return context_.is_server(datagram.envelope.from) ? from_server(datagram)
                                                           : custody_.from_upper(datagram);
     }
+  }
+
+  bool answer_knock(const node::Datagram& datagram) {
+    const Nanos now = context_.steady(context_.now);
+    const auto read = [&](std::uint8_t type, Bytes payload) {
+      return type == Knock::kType && for_each_entry<Knock>(payload, [&](const Knock& knock) {
+               if (knock.is_attended) attended_ = now;
+             });
+    };
+    if (datagram.envelope.from.kind() != NodeKind::kUpper ||
+        !fronthaul::for_each_message(datagram.messages, read))
+      return false;
+    Outbox answer(context_, datagram.envelope.from);
+    answer.add(Knock{now < attended_ + Knock::kLasts});
+    answer.flush();
+    return true;
   }
 
   bool from_server(const node::Datagram& datagram) {
@@ -164,6 +182,7 @@ class RadioUnit final : public node::Node {
   HeldEdition held_;
   TellProgram tell_;
   const Settings* told_;
+  Nanos attended_ = kLongAgo;  ///< as in Knock, on the steady clock
 };
 
 }  // namespace

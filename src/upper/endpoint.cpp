@@ -398,6 +398,7 @@ class Endpoint final : public node::Node {
     const Subject subject = subject_of(datagram);
     if (subject == Subject::kClock) return clock_.on_datagram(datagram);
     if (site == nullptr && !may_have_had(from.index())) return false;
+    if (succession_ && first_type_of(datagram) == Knock::kType) return succession_->on_knock(datagram);
     if (subject == Subject::kAired && seat != seats_.end())
       return seat->second.blanks().on_datagram(datagram);
     if (site != nullptr) return site->on_datagram(datagram);

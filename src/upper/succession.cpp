@@ -61,6 +61,17 @@ bool Succession::on_followed(const protocol::Tenure& tenure) {
   return true;
 }
 
+bool Succession::on_knock(const node::Datagram& datagram) {
+  using protocol::Knock;
+  Site& its = sites_[datagram.envelope.from.index()];
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    return type == Knock::kType && protocol::for_each_entry<Knock>(payload, [&](const Knock& answer) {
+             its.reach.on_answer(answer, boots_.now());
+             its.is_cut_off = false;
+           });
+  });
+}
+
 void Succession::drop_lost() {
   for (auto& [site, seat] : seats_) {
     if (!seat.has_claim() || !attempt(seat, &Seat::has_lost)) continue;
@@ -125,7 +136,12 @@ int Succession::rank_for(int site) const {
 bool Succession::is_served_elsewhere(int site) const {
   const int holder = holder_of(site);
   return holder != self() && attendance_.absence_of(holder) < Attendance::kGoneAfter &&
-         !is_given_up(sites_[site].stored.holder);
+         !is_given_up(sites_[site].stored.holder) && !is_neglected(site);
+}
+
+bool Succession::is_neglected(int site) const {
+  const Reach& reach = sites_[site].reach;
+  return reach.is_neglected(boots_.now(), 0) && reach.is_neglected(boots_.now(), rank_for(site));
 }
 
 bool Succession::wants(int site) const {
@@ -150,9 +166,11 @@ bool Succession::wants(int site) const {
   if (may_be_served_apart(site) && boots_.now() - its.deserted_at > 3 * kBetweenQuestions) return false;
   // One that is first may be cut off from the store, or have failed with the site.
   if (is_gone) return absence >= attendance_.patience() + Attendance::kGoneAfter * rank_for(site);
+  if (is_neglected(site)) return true;
   if (is_offered(site))
     return its.offered_for > (is_free ? Attendance::kGoneAfter : kToLearn) * rank_for(site);
-  return its.home == self() && (its.is_ordered || attendance_.fit_for() >= kToProveItself);
+  return its.home == self() &&
+         (its.is_ordered || (attendance_.fit_for() >= kToProveItself && !its.is_cut_off));
 }
 
 // The other side of a split cannot take a site back while it lacks the store, so the site is asked first.
@@ -161,13 +179,24 @@ bool Succession::may_be_served_apart(int site) const {
          !is_offered(site);
 }
 
-void Succession::ask_whether_deserted(int site) {
+template <typename Question>
+void Succession::ask(int site, Slot period, const Question& question) {
   // A spare may have no address.
-  if ((boots_.now() + site) % kBetweenQuestions != 0 || boots_.members().of(NodeId::site(site)).is_out)
-    return;
+  if ((boots_.now() + site) % period != 0 || boots_.members().of(NodeId::site(site)).is_out) return;
   protocol::Outbox outbox(context_, NodeId::site(site));
-  outbox.add(protocol::Pulse{});
+  outbox.add(question);
   outbox.flush();
+}
+
+// One that is still reading the ledger attends too. Only `give_back_if_stalled` judges a slow application.
+void Succession::knock(int site) {
+  Site& its = sites_[site];
+  const bool has_it = seat_of(site) != nullptr && seat_of(site)->has_claim();
+  const bool is_open = its.reach.is_open(boots_.now());
+  // Where the servers have stopped vouching for this node, the site may just be down.
+  if (has_it) its.is_cut_off = !is_open && attendance_.hears_most() && attendance_.fit_for() > 0;
+  its.is_cut_off &= its.home == self() && takes_sites(self());
+  ask(site, Reach::kPeriod, protocol::Knock{has_it && is_open});
 }
 
 void Succession::read_store() {
@@ -178,6 +207,7 @@ void Succession::read_store() {
     Site& its = sites_[site];
     const node::Turn before = std::exchange(its.stored, turns.stored(site).value_or(node::Turn{}));
     attendance_.on_stored(before, its.stored);
+    if (before.holder != its.stored.holder) its.reach.on_new_holder(boots_.now());
     if (!has_read_store_) its.at_start = its.stored.holder;
   }
   has_read_store_ = true;
@@ -376,7 +406,8 @@ void Succession::tick() {
   bool may_read = true;
   for (int site = 0; site < std::ssize(sites_); ++site) {
     Site& its = sites_[site];
-    if (may_be_served_apart(site)) ask_whether_deserted(site);
+    if (may_be_served_apart(site)) ask(site, kBetweenQuestions, protocol::Pulse{});
+    knock(site);
     its.offered_for = is_offered(site) ? its.offered_for + 1 : 0;
     if (is_own(its.stored.holder) && its.stored.holder.term > its.claimed) {
       claim(site);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "upper/attendance.h"
+#include "upper/reach.h"
 #include "upper/refusal.h"
 #include "upper/seat.h"
 
@@ -25,6 +26,8 @@ class Succession {
   bool on_followed(const protocol::Tenure& tenure);
   /// A site that this node does not serve has said that its upper node is silent.
   void on_deserted(int site) { sites_[site].deserted_at = boots_.now(); }
+  /// A site's answer. Returns whether it was good.
+  bool on_knock(const node::Datagram& datagram);
   /// After each Calls::look, before anything is confirmed.
   void drop_lost();
   /// Once a slot. Throws ReplacedError if another start of this node has taken a site from it.
@@ -49,6 +52,9 @@ class Succession {
     Slot offered_for = 0;                  ///< its holder has given it up, or is sent away
     std::uint64_t awaited_read = 0;        ///< of the store, before it is given up for a stall
     Slot deserted_at = slot_at(kLongAgo);  ///< as Boots::now
+    Reach reach;
+    bool is_cut_off =
+        false;  ///< it was this node's own when it stopped answering, and has not answered since
     Refusal refusal;
     Slot logged_at = 0;  ///< the refusal, as Boots::now
   };
@@ -72,10 +78,14 @@ class Succession {
   /// How many nodes come before this one for the site, leaving out its holder.
   int rank_for(int site) const;
   bool is_served_elsewhere(int site) const;
+  /// Whether the site answers this node and not its holder, and it is this node's turn.
+  bool is_neglected(int site) const;
   bool wants(int site) const;
   /// Whether its holder is gone only in the view of a few servers.
   bool may_be_served_apart(int site) const;
-  void ask_whether_deserted(int site);
+  template <typename Question>
+  void ask(int site, Slot period, const Question& question);
+  void knock(int site);
   void read_store();
   void read_map();
   void ask_for(int site);

@@ -305,3 +305,11 @@ class UpperFailover(FaultTest):
         pool.start(heir)
         pool.expect("the drain ends", lambda: leaving.metric("out_of_service"))
         pool.judge()
+
+    def test_upper_that_is_cut_off_from_its_site_alone_loses_it(self) -> None:
+        pool = self.serving(sharing())
+        heal = pool.cut([pool.upper], [pool.site])
+        expect_served_by(pool, pool.uppers[1], pool.site)
+        heal()
+        expect_served_by(pool, pool.upper, pool.site)
+        pool.judge()

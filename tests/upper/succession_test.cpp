@@ -203,6 +203,42 @@ TEST_F(Heirs, TheSmallSideOfASplitTakesNoSiteFromANodeThatCannotShowATurn) {
   EXPECT_EQ(after(millis(1000), Counter::sites_taken_over)[1], 0);
 }
 
+TEST_F(Heirs, ANodeThatIsCutOffFromOneSiteLosesItOnceUntilThePathIsBack) {
+  start_sites();
+  stage.run_for(millis(200));
+  const std::pair up{NodeId::site(0), NodeId::upper(0)};
+  const std::pair down{up.second, up.first};
+  using Paths = std::set<std::pair<NodeId, NodeId>>;
+  for (const Paths& cut : {Paths{up, down}, Paths{up}, Paths{down}}) {
+    const int claims = applications[0].claims[0];
+    stage.passes = [&](const fake::Packet& packet, NodeId to) {
+      return !cut.contains({packet.envelope.from, to});
+    };
+    EXPECT_THAT(after(millis(1100)), ElementsAre(1, 2, 1));
+    EXPECT_EQ(applications[0].claims[0], claims);
+    stage.passes = {};
+    EXPECT_THAT(after(millis(200)), ElementsAre(2, 1, 1));
+  }
+  EXPECT_EQ(applications[2].claims[0], 0);
+}
+
+TEST_F(Heirs, ASiteThatWasDownStaysWithItsNode) {
+  start_sites();
+  stage.run_for(millis(200));
+  stage.kill(NodeId::site(0));
+  stage.run_for(millis(600));
+  stage.start(NodeId::site(0));
+  EXPECT_THAT(after(millis(800), Counter::sites_moved_in), ElementsAre(0, 0, 0));
+}
+
+TEST_F(Heirs, ASiteIsNotTakenFromANodeThatIsStillResumingIt) {
+  start_sites();
+  applications[1].slots_to_resume_the_first = slot_at(millis(1200));
+  kill(0);
+  EXPECT_THAT(after(millis(1400)), ElementsAre(0, 2, 2));
+  EXPECT_EQ(applications[2].claims[0], 0);
+}
+
 TEST(Refusal, PassingErrorsLeadToNoLongPause) {
   constexpr Slot kSecond = slot_at(millis(1000));
   Refusal refusal;
