@@ -261,6 +261,7 @@ void Succession::give_back(Seat& seat, std::string_view cause) {
   const bool is_first = its.refusal.note_failure(its.claimed, words_on(its), boots_.now(),
                                                  seat.stalled_for() >= its.refusal.patience());
   seat.drop_ledger();
+  its.is_cut_off = false;
   if (!is_first && boots_.now() - its.logged_at < kBetweenLines) return;
   its.logged_at = boots_.now();
   context_.host.log(true, fmt::format("cannot take site-{}: {}", seat.index(), cause));
