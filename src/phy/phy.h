@@ -44,6 +44,8 @@ struct Decoding {
   bool resume = false;
   /// LDPC: allow kMaxIterations, whatever the Config says.
   bool is_patient = false;
+  /// LDPC: go on after a code block has failed, likewise.
+  bool tries_all = false;
   /// LDPC: a code block passes only if its parity checks hold too. For blocks with no check but their CRCs.
   bool needs_parity = false;
   /// LDPC: the caller has a check of its own that a misread block fails, so nr::AlignmentCheck is left out.

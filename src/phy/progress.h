@@ -14,7 +14,8 @@ class Progress {
   explicit Progress(const Decoding& decoding)
       : block_(decoding.progress, decoding.receptions[0].pusch.bytes() + kCrcBytes),
         passed_(decoding.progress + block_.size(), decoding.receptions[0].pusch.code_blocks()),
-        failed_(decoding.progress[block_.size() + passed_.size()]) {}
+        failed_(decoding.progress[block_.size() + passed_.size()]),
+        tries_all_(decoding.tries_all) {}
 
   static std::size_t bytes(const Pusch& pusch) {
     return nr::round_up(pusch.bytes() + kCrcBytes + pusch.code_blocks() + 1, 64);
@@ -35,7 +36,7 @@ class Progress {
     }
   }
   bool worth_decoding(const Config& config, int code_block) const {
-    const bool stops = config.kind == Config::Kind::kLdpc && config.stop_at_first_failure;
+    const bool stops = config.kind == Config::Kind::kLdpc && config.stop_at_first_failure && !tries_all_;
     return !passed(code_block) && !(stops && failed_.load(std::memory_order_relaxed) != 0);
   }
   bool passed(int code_block) const { return passed_[code_block] != 0; }
@@ -47,6 +48,7 @@ class Progress {
   MutableBytes block_;
   MutableBytes passed_;
   std::atomic_ref<std::uint8_t> failed_;
+  bool tries_all_;
 };
 
 }  // namespace ranpool::phy

@@ -71,6 +71,28 @@ TEST_F(LastCopy, TheOnlyGoodAttemptIsFoundAmongMany) {
   EXPECT_THAT(delivered(), ElementsAre(0));
 }
 
+// At some of these levels, only a part of the other block passes.
+TEST_F(LastCopy, CodeBlocksOfAnotherBlockDoNotSpoilIt) {
+  constexpr int kBlocks = 24;
+  stage.kill(kUpper);
+  for (int level = 0; level < kBlocks; ++level) {
+    stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+      return !packet.has(protocol::Verdict::kType);
+    };
+    cell.on_air = {};
+    attempt({kUser}, 0, 100);
+    stage.passes = {};
+    cell.on_air = [level](const ru::PlannedBlock& /*block*/, fake::Block& bytes, double& snr_db) {
+      for (std::uint8_t& byte : bytes) ++byte;
+      snr_db = 8 + 0.1 * level;
+    };
+    attempt({kUser}, 4, 100);
+  }
+  ASSERT_EQ(cell.mark(kUser), kBlocks);
+  lose_the_servers_and_bring_back_the_office();
+  EXPECT_EQ(delivered().size(), kBlocks);
+}
+
 TEST_F(LastCopy, OutlastsAnyNumberOfFailuresUntilAServerOutsideThePairDecodesIt) {
   stage.kill(kUpper);
   send(1);

@@ -143,8 +143,7 @@ void Recovery::start_jobs() {
     if (is_loaded && !job->passed && job->next_combination()) {
       submit(std::move(job));
     } else {
-      if (is_loaded && job->passed) hold(*job, wanted);
-      forget(wanted);
+      conclude(wanted, job.get());
     }
   }
 }
@@ -170,15 +169,19 @@ bool Recovery::on_job_done(node::Job& done) {
     submit(std::move(job));
     return true;
   }
-  Wanted& wanted = *wanted_.find(job->id);
-  if (job->passed) {
-    hold(*job, wanted);
-  } else {
-    sites_.to(*wanted.site).add(Undecodable{job->id, wanted.failures});
-  }
-  forget(wanted);
+  conclude(*wanted_.find(job->id), job.get());
   start_jobs();
   return true;
+}
+
+// A record that cannot even be loaded must page too, and go to another server.
+void Recovery::conclude(Wanted& wanted, const RedecodeJob* job) {
+  if (job != nullptr && job->passed) {
+    hold(*job, wanted);
+  } else {
+    sites_.to(*wanted.site).add(Undecodable{wanted.id, wanted.failures});
+  }
+  forget(wanted);
 }
 
 void Recovery::forget(Wanted& wanted) {

@@ -48,6 +48,7 @@ class Recovery {
   Wanted& next_whole();
   Wanted* begin(Site& site, const protocol::RecordPart& part);
   void start_jobs();
+  void conclude(Wanted& wanted, const RedecodeJob* job);
   void hold(const RedecodeJob& job, const Wanted& wanted);
   void submit(Arena::Ptr<RedecodeJob> job);
   void forget(Wanted& wanted);

@@ -39,21 +39,23 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
     most_scratch = std::max(most_scratch, phy::patient_scratch_bytes(settings.phy, attempt.pusch));
   scratch = context.arena.buffer(phy::kMaxTransmissions * most_scratch);
   if (!progress || !scratch) return false;
+  // A modelled decoder writes no CRC.
+  std::ranges::fill(progress.bytes(), 0);
+  decoding.tries_all = true;
   decoding.progress = progress.data();
   decoding.scratch = scratch.data();
   decoding.needs_parity = protocol::needs_parity(check, first.code_blocks());
   decoding.has_longer_check = check == protocol::BlockCheck::kPool;
   task_count = first.code_blocks();
-  sweeps_left = 2 * task_count;
   by_table = phy::cost(settings.phy, first);
   return true;
 }
 
 // A server combines at most one attempt of each transmission, in order.
 bool RedecodeJob::next_combination() {
-  if (combination.size() <= 1 && (combination.empty() || combination.front() == 0)) {
+  if (combination.empty() || ends_sweep()) {
     if (sweeps_left-- == 0) return false;
-    decoding.is_patient = sweeps_left < task_count;
+    decoding.is_patient = sweeps_left == 0;
     combination = {attempts.size()};
   }
   const auto transmission = [&](std::size_t index) { return attempts[index].pusch.transmission; };
@@ -70,10 +72,13 @@ bool RedecodeJob::next_combination() {
 }
 
 Nanos RedecodeJob::finish(phy::Phy& phy) {
-  const bool crc_passed = phy.finish(decoding);
-  passed = crc_passed && protocol::accept_decoded(check, id.user, id.seq, block());
-  // CRCs that passed a wrong block must not be believed next time.
-  decoding.resume = !crc_passed;
+  const phy::Progress own(decoding);
+  const auto passes = [&] {
+    return phy.finish(decoding) && protocol::accept_decoded(check, id.user, id.seq, block());
+  };
+  const bool is_new = readings.add(own, nr::make_format(attempts[0].pusch.pdu));
+  passed = passes() || (is_new && readings.try_latest(own, passes)) ||
+           (ends_sweep() && readings.try_all(own, passes));
   return 0;
 }
 
