@@ -16,7 +16,6 @@ carrier:
 radio:
   combining: pool
   hands_over: slots
-  may_pause: false
   kept_mb: 1
   samples: frequency
 harq:
