@@ -72,3 +72,26 @@ Two pools were also played at true time in each turn: 36 sites with a surge and 
 `small` kept promise 5 in all ten runs. Its one upper node's thread was 83% to 100% busy, and the report blames most of its blank slots on the rig, since that thread also plays the application. It has twice the sites that the manual gives one upper node.
 
 The other pool broke promise 5 in all ten, by about the same amount however noisy the host was. That had always been put down to its surges and its crash, which was a wrong guess. It was late [in its first slots](bugs/T1704-first-slots-are-granted-on-a-guess.md).
+
+### After that fix
+
+cf94a75c and a035330f then ran in the same way, on a noisier host of the same kind. Again all 20 runs kept promises 1 to 4, and `small` always kept promise 5.
+
+| | a035330f | cf94a75c |
+| --- | --- | --- |
+| `doctor`: stalls of over 300 us a second on a core | 4.6, 3.4, 0.5, 1.0, 1.4 | 5.1, 2.6, 2.3, 1.2, 2.5 |
+| `doctor`: the longest, ms | 8.9, 4.0, 2.7, 10.2, 4.7 | 3.4, 7.1, 5.8, 11.5, 5.0 |
+| Surge and crash: runs that kept promise 5 | none | the last |
+| On time, % | 95.07, 98.69, 99.50, 99.18, 99.34 | 98.89, 97.93, 99.07, 99.89, 99.94 |
+| The same without the rig's lateness | 99.07, 99.27, 99.52, 99.24, 99.56 | 99.70, 99.85, 99.75, 99.90, 99.96 |
+| Slots late for `server_stall` | 356, 291, 324, 308, 185 | 51, 35, 31, 19, 23 |
+| Its ACKs, thousands | 40, 50, 83, 57, 59 | 34, 38, 39, 49, 78 |
+| Its blank downlink, % | 13.3, 12.8, 5.7, 3.7, 5.5 | 19.2, 17.4, 17.9, 14.9, 7.0 |
+| Its takeover, us | 193, 262, 183, 281, 273 | 233, 302, 248, 264, 267 |
+| `small`: on time, % | 99.61, 99.95, 99.97, 99.97, 99.96 | 99.97, 99.87, 99.96, 99.87, 99.98 |
+| Its ACKs, thousands | 277, 326, 276, 395, 395 | 282, 281, 299, 257, 230 |
+| Its blank downlink, % | 66, 82, 97, 13, 7 | 18, 19, 33, 45, 77 |
+| `bench server`: carriers a core | 19.8, 24.1, 21.5, 24.5, 27.0 | 19.8, 21.5, 20.2, 21.5, 19.8 |
+| Its carrier-slot, us | 17.5, 14.8, 17.1, 14.7, 14.2 | 16.0, 15.1, 16.7, 15.3, 16.1 |
+
+The late slots that are left were not traced, and stay under [T2](bugs/T2-late-in-surges.md). The first pool, which is offered several times what it can carry, now left more of its downlink blank. Its host was noisier in three of those turns, so that is not pinned on a fix.
