@@ -62,6 +62,18 @@ TEST_F(Runs, ABlockThatIsSentAgainAfterACrashComesOnceHoweverLateItsFirstCopyIs)
   EXPECT_THAT(stage.application.in_doubt, IsEmpty());
 }
 
+TEST_F(Runs, ARunWithoutTheLastWordStillSpeaksForItsOwnCopiesOfAUserThatLeaves) {
+  begin(kSecondRun);
+  release(0);
+  say(kept(1));
+  release_of(kFirstRun, 1);
+  release(2);
+  say(protocol::Leave{kept(1)});
+  pass(millis(20));
+  const test::OpenBug open_bug("W1621");
+  EXPECT_EQ(stage.application.in_doubt.size(), 1) << "only the first run's";
+}
+
 TEST_F(Runs, AMarkVouchesOnlyForItsOwnRunsCopies) {
   release(0);
   begin(kSecondRun);
