@@ -1,4 +1,7 @@
 ranpool_test(mutated_traffic ONE_THREAD ranpool::stage ranpool::planted)
+if(NOT TARGET test_mutated_traffic)
+  return()
+endif()
 
 # The list of messages is read from the protocol's headers, so that no new one goes untested.
 file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.h)
