@@ -14,7 +14,7 @@ If both hang, the node logs what it waits for after 0.5 s, and `RanpoolSitesCann
 
 **Test.** `faults.takeover_does_not_wait_for_a_locked_log` and `durable.Durable.ATakeoverNeedsOnlyOneOfALogAndItsTwin`, in which a file lease stands in for the lock. `faults.takeover_that_waits_for_a_locked_log_says_so` has the log line and the page.
 
-On MooseFS 3.0.117, in time stretched 10 times, the longest of six such takeovers then took 0.8 s of wall time.
+On MooseFS 3.0.117, in time stretched 20 times, the longest of six such takeovers then took 0.8 s of wall time.
 
 **Cost.** Shared storage gets twice the bytes and twice the syncs, one after the other, and needs twice the room. So servers hold each block longer. A log that is not shared has no twin.
 
