@@ -21,6 +21,12 @@ constexpr Slot kServersPatience = slot_at(millis(15));
 // For a turn and a census. Servers that stay away must not stop the cells, and the ledger pages anyway.
 constexpr Slot kToLearnLostUsers = slot_at(millis(500));
 
+/// Run 0 stands for them. To settle this doubt proves nothing of an earlier one that was only accepted.
+void doubt_unknown_runs(Ledger& ledger) {
+  const Run* earlier = ledger.run(0);
+  ledger.set_run({.waived_below = earlier == nullptr ? 0 : earlier->waived_below});
+}
+
 }  // namespace
 
 SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, std::span<const Entry> entries)
@@ -330,9 +336,9 @@ void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
   // servers have.
   const RunId last = ledger_.head().present;
   if (ledger_.run(run) != nullptr && last != run && (last != 0 || !ledger_.run(run)->is_settled))
-    ledger_.set_run({});
+    doubt_unknown_runs(ledger_);
   // So it does for whichever runs had users before a ledger's first.
-  if (ledger_.is_blank() && places_.has_orphans()) ledger_.set_run({});
+  if (ledger_.is_blank() && places_.has_orphans()) doubt_unknown_runs(ledger_);
   const Run* known = ledger_.run(run);
   const Warrant::Number warrant = phase != Phase::kServing ? warrantor_.number()
                                   : has_last_warrant       ? notice.warrant
@@ -353,7 +359,7 @@ void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
 void SiteLink::on_pauses(std::uint32_t count) {
   if (pauses_.first != run() || pauses_.second < count) {
     pauses_ = {run(), count};
-    ledger_.set_run({});
+    doubt_unknown_runs(ledger_);
     alarm_.on_runs();
     pauses_saved_by_ = calls_.last();
   }
@@ -374,7 +380,7 @@ void SiteLink::on_stray(const CopyId& block, RunOutbox& outbox) {
 
 void SiteLink::give_up_present(Generation least) {
   // No run of this ledger has these users, so another ledger may be serving them.
-  if (ledger_.head().present == 0) ledger_.set_run({});
+  if (ledger_.head().present == 0) doubt_unknown_runs(ledger_);
   warrantor_.withdraw();
   warrantor_.store_again();
   const Generation base = places_.orphan_all(least);

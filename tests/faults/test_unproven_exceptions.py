@@ -86,6 +86,37 @@ class UnprovenExceptions(FaultTest):
         pool.expect_service()
         pool.expect("it pages", pool.alarms)
 
+    def pause_briefly(self, pool: Pool) -> None:
+        pool.pause(pool.site)
+        pool.allow(0.15)
+        pool.resume(pool.site)
+        pool.expect_service()
+
+    def test_later_pause_does_not_settle_an_accepted_doubt(self) -> None:
+        pool = self.pause_while_the_servers_are_lost()
+        pool.start()
+        pool.expect_service()
+        pool.until("it pages", pool.pages)
+        pool.allow(0.2)
+        pool.accept()
+        pool.until("the page clears", lambda: not pool.pages())
+        self.pause_briefly(pool)
+        pool.allow(0.3)
+        pool.site.turn(leave=0.01)
+        pool.until("a user ends", lambda: pool.upper.count("end"))
+        self.assertFalse(pool.upper.records("end")[0].value, "its end is settled")
+
+    @open_bug("V1706")
+    def test_site_pauses_long_after_two_servers_died(self) -> None:
+        pool = self.serving(Pool(servers=5, etcd=True))
+        for server in pool.servers[:2]:
+            pool.kill(server)
+            pool.allow(0.5)
+            pool.serve()
+        self.pause_briefly(pool)
+        pool.allow(2.5, pool.alarms)
+        self.assertFalse(pool.alarms())
+
     @open_bug("L842")
     def test_site_is_put_back_with_its_memory(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))

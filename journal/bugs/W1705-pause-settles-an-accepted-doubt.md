@@ -1,0 +1,15 @@
+# W1705: a later doubt erases one that was only accepted
+
+**Status:** mended
+
+**Found by** a model that tested the fix of L842 on the real programs.
+
+**How it showed.** A page was accepted, and the site later paused for 0.15 s. Its users then ended as settled, though the pool could not know that they had all their blocks.
+
+**Cause.** Run 0 of a ledger stands for unknown runs, and keeps the operator's word. Four places opened it again by overwriting it whole.
+
+**Fix.** They share one function, which keeps that word.
+
+**Test.** `faults.later_pause_does_not_settle_an_accepted_doubt`.
+
+**Cost.** None.
