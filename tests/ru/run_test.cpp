@@ -255,6 +255,18 @@ TEST_F(Serving, AStopSealsInTheEndThoughBlocksAreOpenUnlessAnAckWaitsForThem) {
   EXPECT_TRUE(seals_within(10));
 }
 
+TEST_F(Serving, AStopWithAnAckBehindAnOpenBlockShowsThatItIsUnsafe) {
+  cell.has_open = true;
+  attempt(1);
+  stage.host(kSite).duty(kSite).leave_to_stop();
+  stage.run_for(millis(3));
+  EXPECT_EQ(counter(Counter::unsafe_users), 1);
+  cell.marks[kUser] = 2;
+  say(Safe{{kUser, 2}});
+  stage.run_for(millis(3));
+  EXPECT_EQ(counter(Counter::unsafe_users), 0);
+}
+
 TEST_F(Serving, ItDoesNotSealWhileTheUpperNodeIsSilent) {
   stage.run_for(millis(30));
   order_to_leave();
