@@ -151,6 +151,23 @@ bool PairChooser::is_cut_from_owner(std::size_t rank) const {
   return rank == standby_ ? plans_split_ >= gone_ : rank != owner_ && candidates_[rank].last.misses_partner();
 }
 
+// The small part of a split pool has only its own sites' share of the link. If the parts are about equal, no
+// site moves.
+void PairChooser::leave_small_part() {
+  int cut = 0;
+  int beside = 1;
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    if (rank != owner_ && is_fit(rank)) ++(candidates_[rank].last.misses_partner() ? cut : beside);
+  }
+  if (cut <= 2 * beside || !has_caught_up(standby_)) return;
+  std::swap(owner_, standby_);
+  // Those that were cut off from the old owner are on the new one's side.
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    if (rank != owner_ && rank != standby_ && is_fit(rank))
+      candidates_[rank].last.signs ^= protocol::Presence::kPartner;
+  }
+}
+
 void PairChooser::watch_pair() {
   const Candidate& standby = candidates_[standby_];
   const int unanswered = std::max(candidates_[owner_].unanswered, standby.unanswered);
@@ -308,6 +325,7 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
     settled_from_ = slot + overdue_ + kEchoSlots;
   slot_ = slot;
   watch_pair();
+  if (plans_split_ >= gone_ && is_fit(standby_)) leave_small_part();
   const bool seeks_upper = compare_hearing();
   const bool seeks_room = leave_crowd();
   if (slot >= settled_from_) choose();

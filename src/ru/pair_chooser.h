@@ -72,6 +72,7 @@ class PairChooser {
   void note_soft_state();
   void watch_pair();
   bool is_cut_from_owner(std::size_t rank) const;
+  void leave_small_part();
   void note_change(protocol::Pair before);
   void rerank(std::span<const NodeId> ranking);
   /// Returns whether to look for a server with less load.
