@@ -203,7 +203,10 @@ bool Ledger::is_overdrawn(const Partner& lost) const {
   const Both most = limit(slot_, its.packets);
   const double work = its.work.usual - done_in_stretch(slot_, its.work.usual);
   if (lost.server < 0) return left_.usual + work > most.usual;
-  return left_.crash + work + real(accounts_.exchanges[lost.domain][slot_].theirs.get(slot_)) > most.crash;
+  const double theirs = real(accounts_.exchanges[lost.domain][slot_].theirs.get(slot_));
+  // Their jobs start only once the crash is noticed, and some cores may have run out of work by then.
+  const double unnoticed = std::min(rate_.crash * real(window_.whole - window_.usual), theirs);
+  return left_.crash + work + theirs + unnoticed > most.crash;
 }
 
 void Ledger::note(const Block& block) {
