@@ -177,7 +177,7 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
   double bytes = 0;
   Nanos largest = 0;
   for (Request& request : requests) {
-    request.is_paid = is_paid;
+    request.is_paid = is_paid && !request.is_recovery;
     largest = std::max(largest, request.work.jobs);
     // The oldest goes whatever its size, or a large one never would.
     bytes += request.bytes;
