@@ -140,7 +140,11 @@ std::optional<Cause> ShardCores::refuses_packets(const Request& request) const {
 std::optional<Cause> ShardCores::try_uplink(const Request& request) {
   const bool has_starved = request.owed && request.waited == UINT8_MAX && !port_.has_queue();
   if (!has_starved && !port_.fits(request)) return Cause::kPort;
-  if (!cores_.grant_uplink(cost_of(request), claim_of(request))) return Cause::kCores;
+  if (!cores_.grant_uplink(cost_of(request), claim_of(request))) {
+    // Kept samples come first, but a surge may have filled the queue in earlier slots.
+    if (request.is_recovery) cores_.lane(request.place.lane).note_starved();
+    return Cause::kCores;
+  }
   port_.take(request);
   return std::nullopt;
 }
