@@ -54,7 +54,7 @@ class PlanLimit {
       headroom_ = std::clamp<std::size_t>(headroom_ - (headroom_ + 7) / 8, 1, kLeastBurst);
       granted_ = std::max(granted.blocks, granted_ / 2);
     } else {
-      headroom_ = std::min(headroom_ + 1 + headroom_ / (is_back ? 1 : 8), most_headroom_);
+      headroom_ = std::min(headroom_ + 1 + headroom_ / (is_back ? 2 : 8), most_headroom_);
       granted_ = std::max(granted.blocks, granted_ - granted_ / 8);
     }
     // A burst that is refused once or twice leaves the credit above what the site usually sends.
@@ -62,11 +62,15 @@ class PlanLimit {
                  ? (granted.antenna_prbs + least_prbs_ - prbs_) / 4
                  : prbs_ / (is_back ? 1 : 4) + least_prbs_;
     prbs_ = std::min(prbs_, all_prbs_);
+    if (plans_after_silence_ > 0 && granted.blocks == 0 && turned_away.blocks > 0) {
+      headroom_ = (headroom_ + 1) / 2;
+      prbs_ = std::min(prbs_, (prbs_ + least_prbs_) / 2);
+    }
     refused_ += turned_away.blocks > 0 ? turned_away.antenna_prbs : -(refused_ + 7) / 8;
   }
 
-  /// A plan had no answer in time. The refusals that follow a stall or a dip of the link are no overload, so
-  /// for a while each plan that is all granted doubles the credit.
+  /// A plan had no answer in time. A stall or a dip of the link begins and ends at once, unlike an overload.
+  /// So for a while the credit halves with each plan that gets nothing, and doubles with each that gets all.
   void on_silence() { plans_after_silence_ = kPlansOfAnOutage; }
 
   /// A MAC fills its credit, so a site that is granted nothing must not have a whole short plan.
