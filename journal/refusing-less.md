@@ -18,6 +18,7 @@ The schedules are those of `search --kinds surges`. Any change of timing moves t
 Schedule 115000160 has no surge of the downlink at all. The time kept for one had only padded its margin for a crash.
 
 - A standby that refused every overdraft of its host's margin took `tdd-cores` to 3.4% and the overload to 3,595. A tolerance let the late runs back in before it mended those. One owner already leaves its standby half of its time at most, so the rule is only for domains with several.
+- Recovery from kept samples slowed from 1.37 s to 1.53 in `sim-loss-slow-recovery`, and which change did that was not found. A refusal of those samples now drains the queue as a starved block does, which gives 1.43 s.
 - An owner that never takes back a declined offer left 4 of 10 late. So did a standby that expects such a block again.
 
 ## The link
@@ -33,6 +34,7 @@ Grants show in the link's queue four or five slots later. So any rate above the 
 Two smaller probes were no better than one.
 
 Each block that starts while the credit is short counts as refused. A credit that doubles after two granted plans raised the refusals of a link that stays slow from 83 to 84%, and after one to 87%. So it doubles only just after a plan had no answer.
+That left one seed of the stutter at 7.4%. Halving it as quickly during the outage took that to 6.7%, and its late slots from 2,205 to 1,664. Restoring all of it at once gained nothing.
 
 ## Plans
 

@@ -48,3 +48,6 @@ The marked schedule is worse: it left a site unserved on 11 of 96 seeds, and on 
 
 None mends it, so none landed, and a starved block still skips the margin for a crash. Narrowing `most_block_prbs` by the decoder's cost was not tried. The settings do not know a host's speed, so it would refuse PDUs that small servers now decode.
 The TDD pool with four users stuck was not played again, since its seed was not kept.
+
+The time kept for the downlink also passed for a queue, which keeps starved blocks out. [Without that](T1153-needless-refusals.md), 14 of the 96 seeds fail.
+A trial put a begun block first, owed and starved, and charged its site for one part only. That left 8, and did not land, since its effect on promise 5 was not measured. In the two that were traced, each user left before the three or four rounds of HARQ that its block needed.

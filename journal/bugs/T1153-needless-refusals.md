@@ -23,9 +23,9 @@
 | The kept time counted as a queue, so a surge lost it in every slot | It counts only against deadlines |
 | A switch that stuttered passed for a slow link | A link is slow only if it delivers in three slots in a row |
 | A ceiling of a third above a slow link's rate took eight slots to show a recovery | One larger slot shows it in five |
-| After an outage, a site's credit came back as slowly as after an overload | For 24 plans after an unanswered one, each plan that is all granted doubles it |
+| After an outage, a site's credit came back as slowly as after an overload | For 24 plans after an unanswered one, a plan that is all granted doubles it, and one that gets nothing halves it |
 
-The dips now refuse 7.8%, the TDD case 0.3%, and the overload delivers 3,884 Mbit/s (simulated).
+The dips now refuse 7.3%, the TDD case 0.3%, and the overload delivers 3,884 Mbit/s (simulated).
 
 **Test.** The four cases and `server.OneHost.ABystandersBurstGoesBeforeASurge` have the limits of 0.7.0 again.
 

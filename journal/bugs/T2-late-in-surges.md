@@ -1,6 +1,6 @@
 # T2: promise 5 breaks in some surges and overloads
 
-**Status:** open: a surge of the downlink is now bounded and has time kept for it, but a flood of plans and a few crashes are still late
+**Status:** open: the known simulated schedules are on time, but a host that slows down and surges at true time were not mended
 
 **Found by** models that searched 0.3.0's simulator and played it at true time.
 
@@ -51,7 +51,7 @@ The figures above are from before [the cores' test was rewritten](../one-demand-
 
 Three peak cells that overload their pair of Zen 3 servers have [1.5 to 3% of slots late](../idle-cores-and-late-surges.md#live) at true time. Most of those [begin at the rig's site](../wide-blocks-and-stretched-windows.md#why-peak-cells-are-late).
 
-**Test.** `cases.sim-admit-late-in-a-tdd-surge` and `upper.SubmissionsInSmallPackets.*` for the downlink. `cases.sim-admit-plans-of-many-sites` is marked as open.
+**Test.** `cases.sim-admit-late-in-a-tdd-surge` and `upper.SubmissionsInSmallPackets.*` for the downlink. `cases.sim-admit-plans-of-many-sites`, `sim-admit-owners-overbook-a-shard` and `sim-admit-rack-overdraws-a-survivor` are for the last three causes. No marked test shows what is left, since a scenario cannot slow a host.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
 On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.
@@ -68,6 +68,14 @@ On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_b
 Under `DDDSU`, 5 of 500 fresh surges were late, and 2 still are after [nine more causes](../idle-cores-and-late-surges.md#why-surges-were-late) were mended.
 
 **In 0.7.1.** The upper node's bound counted bytes and not packets, and servers kept time only for the downlink of the last slots. [Both are mended](../bounds-at-the-sender.md), which took the late ones of 1,000 drawn surges from five to one.
-Seed 7301915 still has about 900 late slots: 500 sites on 12 cores each have a least burst of 16 plan entries, which nothing bounds in sum. Seed 330000126 still misses one block of a dead server as a rack dies. Seeds 6001927, 6002122, 993000966, 7101927 and 7301735 pass, though the draws have changed since they failed.
 
-Of 750 fresh surges from seed 116000000, two were late. Seed 116000546 has 75 sites to a core. Seed 116000437 has 9 late slots as the downlink of 240 carriers surges on nine cores, and was not traced. That search ran before the last changes to the standby's port and to starved blocks, after which both still fail.
+Three more causes were then traced, and [bounded at the sender](../refusing-less.md).
+
+| seeds | cause | fix | cost, simulated |
+| --- | --- | --- | --- |
+| 7301915, 116000546 | Each site could add 16 entries to its plan, and nothing bounded their sum | All sites' bursts come to 200 entries a shard | Bursts start more slowly with many sites to a shard. These two carry more |
+| 116000437 | A shard kept no time for a surge of the downlink, and several owners overbooked it | It keeps that time, and as standby has surging sites take back what it cannot bear | None seen. This one carries a tenth more |
+| 115000160 | A rack's servers together overdrew the time that a survivor keeps for their crash | The survivor has surging sites take that back too | 13% less uplink in that surge than without the rule |
+
+The last rule at first left out the time for noticing the crash. It held on ten seeds, and failed on two of eight after an unrelated change of timing.
+None of 300 fresh surges from seed 117000000 was late. That search ran before this time was added, and before the credit halved in an outage.

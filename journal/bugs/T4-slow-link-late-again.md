@@ -21,11 +21,16 @@ The last 68 come 10 ms after the fall, when the rate, which is cut by steps, ove
 **Tried.** A ceiling on the rate, just above what the link had delivered, was rejected on paper. Only the uplink is measured, so after a stall a pool with little uplink would have shed its downlink for good.
 Steps twice as large behind a long queue, against the overshoot, helped on four seeds of seven. A link that dipped for 5 ms then had up to 33% refused, against 3%.
 
-**In 0.7.1.** A site refuses an unanswered attempt at its slot's end, and a link that was found slow is granted at most a third more than it delivered. See [the design](../bounds-at-the-sender.md).
+**In 0.7.1.** A site refuses an unanswered attempt at its slot's end, and a link that was found slow is granted what it delivered. See [the design](../bounds-at-the-sender.md).
 On eight seeds, the slots with an attempt that waited for its deadline fell from between 261 and 868 to between 52 and 94 (simulated). Each such attempt was granted, most often in slots 199 to 203. Under a lighter load the queue starts later.
 
 Slot 199's samples are the first to leave after the fall, as slot 200 starts. The plans of slots 199 to 202 have left by then. That of slot 203 leaves a slot later, before a server has had a whole slot of slow round trips, and one slow packet may be a stall.
 So `cases.sim-server-link-falls-on-time`, which allows 30 late slots, cannot pass, and stays marked. Reports count unanswered plans as late too, so it has 98.0% on time. `sim.Seeds/LinkFalls.OnlySlotsThatWereGrantedBeforeItCouldShowAreLate` holds the missed attempts of 16 seeds within five slots each. It plays 30 ms after the fall. Seed 3 had a wider span in an earlier form of the test, which ran far longer. That was not traced. `ru.Latch.NothingIsSentWithoutAGrantFromThePairInTime` has the site's part.
 
-**What is left.** With the fall at slot 40, three of 22 seeds are late again about 20 slots later, with 1, 4 and 105 slots. In the last, the downlink's queue stopped the grants before the uplink had filled the link. The uplink then delivered more than it had behind that queue, which passes for a recovery.
-Trusting a recovery only at twice the rate mended that seed. But it took the refusals after a stall of the switch from 8.6% to 12.5%, and left the other two. `sim.LinkFall.NoLaterSlotIsLateThoughTheDownlinkQueuedFirst` is marked.
+**Later slots.** With the fall at slot 40, six of 40 seeds were late again. [Three causes](../refusing-less.md#the-link) are mended.
+
+- A ceiling of a third above the rate queued over two slots before the governor heard of it. One larger slot now shows a recovery instead.
+- A long queue that shrank before the rate was known did not count as a slow link.
+- Behind the downlink's queue the uplink delivers less than it could, so its true rate passed for a recovery. A small rise now counts only over three steady slots.
+
+Two of 80 seeds are still late again. In one, an uplink that was steady but not full passed for full. The round trip does not say which way its queue stands. `sim.LinkFall.NoLaterSlotIsLateThoughTheDownlinkQueuedFirst` is marked.
