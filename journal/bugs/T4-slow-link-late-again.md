@@ -33,4 +33,4 @@ So `cases.sim-server-link-falls-on-time`, which allows 30 late slots, cannot pas
 - A long queue that shrank before the rate was known did not count as a slow link.
 - Behind the downlink's queue the uplink delivers less than it could, so its true rate passed for a recovery. A small rise now counts only over three steady slots.
 
-Two of 80 seeds are still late again. In one, an uplink that was steady but not full passed for full. The round trip does not say which way its queue stands. `sim.LinkFall.NoLaterSlotIsLateThoughTheDownlinkQueuedFirst` is marked.
+Three of 150 seeds are still late again. In one that was traced, an uplink that was steady but not full passed for full. The round trip does not say which way its queue stands. `sim.LinkFall.NoLaterSlotIsLateThoughTheDownlinkQueuedFirst` is marked.
