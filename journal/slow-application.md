@@ -8,7 +8,7 @@ The problem is [T1305](bugs/T1305-very-slow-application-blanks-the-downlink.md).
 | Only limit the sites, as T907's fix does | 23% of the downlink aired at 1 ms a block, in stretched time. The limit fills three quarters of the thread by design |
 | **Hold blocks in their streams, and rest after a long call** | Over 80% airs at 1 ms and at 5 ms, in the same test |
 
-The rest is ten times what a call takes beyond 1.1 ms. The uplink pays, since it can wait and the downlink cannot.
+The rest is ten times what a call takes beyond 1.1 ms, and [50 ms at most](bugs/H1622-rest-without-a-bound.md). The uplink pays, since it can wait and the downlink cannot.
 
 - A call's length is the least of the last three. Otherwise one stall of the host would be paid for ten times over. An application that is slow only now and then is therefore not paced.
 - A node with no downlink for 32 ms does not rest.

@@ -10,10 +10,14 @@ constexpr Nanos kHarmless = kSlotTime / 2;
 // A call that is no longer, and begins just after a submission, lets the node skip none.
 constexpr Nanos kFreeCall = kSlotTime * 9 / 4;
 constexpr int kRestFactor = 10;
+// Only the next call shows whether the application has recovered, and the uplink is refused until then.
+constexpr Nanos kLongestRest = millis(50);
 
 }  // namespace
 
-Nanos DeliveryPace::rest() const { return kRestFactor * std::max<Nanos>(call() - kFreeCall, 0); }
+Nanos DeliveryPace::rest() const {
+  return std::clamp<Nanos>(kRestFactor * (call() - kFreeCall), 0, kLongestRest);
+}
 
 void DeliveryPace::on_delivered() {
   const Nanos turn = context_.steady(context_.now);

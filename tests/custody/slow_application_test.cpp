@@ -44,6 +44,19 @@ TEST_F(SlowApplication, RestsNoLongerOnceItIsFastAgain) {
   expect_in_order(10);
 }
 
+TEST_F(SlowApplication, RestsOnlyBrieflyAfterCallsThatHung) {
+  give_downlink(millis(1500));
+  take(millis(200));
+  for (int call = 0; call < 3; ++call) {
+    send(1);
+    stage.run_for(millis(185));
+  }
+  take(0);
+  send(7);
+  stage.run_for(millis(50));
+  expect_in_order(10);
+}
+
 TEST_F(SlowApplication, DoesNotRestIfItHasNoDownlink) {
   take(millis(5));
   send(10);
