@@ -388,3 +388,37 @@ A model that wrote none of them read these, up to 360c231b. It built and ran not
 | `Tunable.EveryBlockFitsFromTheStatedWidth` | As strict about the fit: the same sizes and width, byte for byte. It no longer runs the decoder, whose pass rested on V1351. `EveryWidthCarriesABlock` still decodes at that width |
 | `uplink_surge_leaves_another_sites_downlink_on_the_air` | The same load and limits. It shares its body with a new, marked test of T1305 |
 | `settled_end_is_final_beside_a_cloned_site_and_a_cloned_server` | Stricter. It has lost W1005's mark, and plays the same schedule |
+
+## The changes since 360c231b
+
+A model that wrote none of them read a8d70353, a2936ff2, and those from 293dc20d up to d25e10d2. It built nothing and ran no test. Since 293dc20d, neither checker nor the search has changed, and no limit has grown.
+
+### Looser, to fit a fix
+
+None of the old tests was wrong. Each change follows a cost that the changelog records.
+
+| test | verdict |
+| --- | --- |
+| `Misread.ABlockPassesThoughItsCrcAndItsLastCodeBlockAreZeros` | **Its workload moved.** A lone code block now gets a second redundancy version. By reading, such a block never passes for a MAC that sends only version 0. Blocks with the pool's own check keep the old demand, at one size |
+| `Cells.ReadTheSameHoweverTheyWereSaved` | **Its input moved** from Windows-1252 to UTF-8. The `region.csv` that 0.7.0 shipped is now refused until it is converted. A new test requires that refusal |
+| `test_du.py` and `test_du_keys.py` | **Their pools moved** to `pool.dus` and an etcd with users. The assertions are the same. A DU on its own host that follows 0.7.0's manual no longer starts. The new refusal is tested only with a store that answers, and takes any error of the store for a lack of rights |
+| `Runs.ARebootedSitesNewUsersDoNotWaitForItsOldOnes` | **Its timing moved** by the 10 ms of [the inquiry](inquiry.md). The assertions that give it its name come before that wait |
+
+### The rest
+
+| test | verdict |
+| --- | --- |
+| The audit's count of `held_back` | As strict. It now counts as the site and the other checker do. An unanswered attempt is still late |
+| `ScrapesARunAndAgreesWithItsReport` | As strict. The old equalities were wrong once an attempt went unanswered. The new ones are exact, and imply the old sum of causes |
+| Each fault test's own `/dev/shm` | As strict. It removes only what another play left. All hosts of one test still share it |
+| Four `sim-admit-*-refuses-little` cases and `OneHost.ASurgeHasTheTime...`, deleted | Stricter. Their unmarked originals have the same seeds and loads, and 0.7.0's limits again |
+| `OwnMac.OnlyItsOwnCarriersUplinkSlots...` | It is 0.7.0's test, line for line. The opposite demand stays as a marked test, and H1200 is open again. The two can never both pass |
+| `PlantedBugs/skip_gaps` | As strict about the planted bug: the same seed and limits, and a symptom that is its direct effect. Only a unit test of the checker now shows the old symptom |
+| `machine_that_may_pause_airs_at_most_one_old_slot`, merged | Stricter in a virtual machine, since it needs no setting. On x86 with no hypervisor it now skips |
+| Two `CatchingUp` tests that adopt their backup | As strict. The old ones rested on W463. The first also requires the refusal |
+| `Runs.ABackupFromWithinOneRunIsStaleAfterHalfAMinute`, deleted | The old one was wrong, since it demanded the refusal of a ledger that lacked nothing. `Backup.*` and a marked fault test replace it |
+| `takeover_that_waits_for_a_locked_log_says_so` | As strict. The old one rested on H461. One lock has its own test, which has lost its mark and is now judged in full |
+| `SealTest.TheTagIsAsDocumented`, and the faulty peer's seal | As strict. They follow the new tag, and still compute it with OpenSSL |
+| The tests of H461, H1059, H1150, H1420, L841, L1003, L1004, L1421, S567, S1100, T2, T18, T1201, T1305, V1357, W415 and W463 that lost their marks | Stricter, with the same seeds and limits. L1003's replays one seed, which any change of timing could make pass, but a unit test has its cause |
+| `LinkFall.NoLaterSlotIsLate...` | Stricter. It plays 200 seeds for 40, and keeps its mark |
+| `Runs.AFreshOneSays...`, `FaultyDu.*`, the played pool, the lists of keys and the etcd harness | They follow changed interfaces, and are as strict |

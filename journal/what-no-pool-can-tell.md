@@ -28,7 +28,7 @@ In history A only the store is down. In B every node was cut from the store and 
 
 In C the old hosts were destroyed at the cut. In B they are destroyed at any later time. The new nodes receive the same in both for ever. So a pool that pages for B's last blocks can never clear its page in C.
 
-No second model has judged this yet. It is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
+**Verdict: holds for a whole pool,** given that the uplink outlasts any outage of the store, and that `accept` clears a page. It does not cover an old upper node beside only two of many servers. Its history A then needs the other servers down too, which is no single fault, so that side could refuse. It is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
 
 ## A second host of a server that nobody who is left has heard
 

@@ -13,3 +13,5 @@
 **Why no fix exists.** 0.7.0 lets a MAC resend in the 199th uplink slot without a word. Until then, it makes the same calls as one that has dropped the block. A MAC that calls `give_up` does not wait.
 
 **Test.** `fapi.OwnMac.ADroppedBlockHoldsUpItsUserNoLongerUnderTdd` is marked.
+
+**A second model's verdict: the proof holds.** 0.7.0's `fapi.h` counts the patience in uplink slots, and the two MACs make the same calls until it ends. So the marked test cannot pass while that promise stands.

@@ -1,6 +1,6 @@
 # H1422: a node in a crash loop writes to the store without end
 
-**Status:** mended
+**Status:** open for a DU or another program of your own, and mended for the systemd units
 
 **Found by** a model that read which writes still repeat after [H1050](H1050-lasting-faults-fill-etcd.md).
 
@@ -12,6 +12,6 @@ A turn rewrites 234 bytes with one site, and 12.2 kB with 240 ([H800](H800-idle-
 
 **Fix.** After 32 failed lives in a row, the units wait a second longer before each start than before the last. That is a computed 8,000 starts in a year, or 100 MB with 240 sites. A clean stop, `systemctl restart` or an hour of service ends the loop. A program that runs under a unit of your own needs the same lines.
 
-**Test.** `faults.units_slow_a_crash_loop_down_and_no_other_start` runs the units' commands. They were not run under systemd itself.
+**Test.** `faults.units_slow_a_crash_loop_down_and_no_other_start` runs the units' commands. They were not run under systemd itself. No marked test shows what is left.
 
 **Cost.** A node that has failed for a day waits up to seven minutes once its fault has gone, unless you restart it.

@@ -15,3 +15,5 @@
 **Test.** `faults.adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before` and `upper.Backup.AnAdoptAfterAnEmptyRefusalIsForThatStorageOrABackup`. `faults.adopt_for_a_backup_does_not_admit_the_mount_point_that_was_refused` is marked.
 
 **Cost.** Storage that is emptied once more between the refusal and the start takes a second `adopt`.
+
+**A second model's verdict: the proof holds only for today's commands.** The two histories are alike, but the operator knows which is meant, and the proof names the flag that would ask. That would change a step of 0.7.0's manual. So this is a choice, and a fix is left to try.

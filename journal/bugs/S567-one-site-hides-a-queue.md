@@ -1,6 +1,6 @@
 # S567: one site can hide a queue on the link from its owner
 
-**Status:** mended
+**Status:** open for a pool of two sites, and otherwise mended
 
 **Found by** a model that read 0.7.0 for places that act before a check.
 
@@ -17,3 +17,5 @@ A server's only site can hide or invent a queue only in its own grants. In a poo
 **Cost.** Four bytes in each report and deal.
 
 **Tried.** The median of the three groups in every slot. Behind a queue plans come in bunches, so many slots had no median, and `sim-server-link-falls-on-time` had 92 late slots where 90 are allowed. With each group's last trip carried on, that passed, and one seed of `sim.LinkFall` still had three further late slots.
+
+**A second model's verdict: the proof for two sites holds only for a server that just listens.** A queue on the shared link shrinks when the quick site is granted less, and a slow path of the other site does not. Such a probe was not tried. No marked test shows this case.

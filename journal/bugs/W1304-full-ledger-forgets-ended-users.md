@@ -18,3 +18,5 @@
 | Let the ledger grow without end | `most_entries` promises an application its bound |
 
 **Test.** `upper.Runs.AFullLedgerRepeatsNoBlock`, which is marked.
+
+**A second model's verdict: the proof holds** for a ledger of bounded size that never stops its site. It does not show that this ledger forgets as late as it could.

@@ -18,3 +18,5 @@
 **Test.** `fapi.OwnMac.OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock`, as in 0.7.0, and `AMacThatResendsABlockTooLateIsToldThatTheSiteGaveItUp`. `AMacThatInsistsOnALaterBlockWhileMemoryIsFullMayStillResendTheOlder` is marked.
 
 **Cost.** H1200 is open again.
+
+**A second model's verdict: the proof holds** while memory has no room for the later blocks. 0.7.0 promises the first MAC its gap after 200 slots, so the site may not wait for the second.

@@ -17,3 +17,5 @@
 **Test.** `faults.receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old` and `upper.Backup.FromWithinOneTurnIsRefusedAndLocksNoSiteOfTheLatestOut`. `faults.receiver_is_not_rolled_back_though_the_servers_have_restarted` is marked.
 
 **Tried.** A turn every 30 s refused older backups, but [filled etcd](H800-idle-pool-fills-etcd.md), and was undone.
+
+**A second model's verdict: the proof holds only for a power cut of every host.** It does not cover the marked test, whose site runs throughout and knows which blocks were synced. The inquiry does not ask that site. Nor does it cover silent servers, for which a start could wait. Those fixes are left to try.
