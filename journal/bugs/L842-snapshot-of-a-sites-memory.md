@@ -1,6 +1,6 @@
 # L842: a site that is put back with its memory hides a loss
 
-**Status:** open for a snapshot in which the site does not run, and otherwise mended
+**Status:** open
 
 **Found by** a model that checked [the proofs](../what-no-pool-can-tell.md).
 
@@ -8,12 +8,10 @@
 
 **Cause.** The word that [tells old state apart](L406-old-state-serves-at-once.md) goes back too, and the upper node trusts the site alone.
 
-**Fix, in part.** A host that is put back while its site runs has skipped slots. So a site that skips 100 ms tells its upper node, which lets only the servers vouch for that span. Until the ledger has that, the host keeps no age, so a crash does not hide it. `faults.site_may_have_been_put_back_as_it_ran*` show that with a pause, which leaves the same bits. No real snapshot was played.
+**Fix.** None. A snapshot from between a crash and the next start [leaves the same bits](../what-no-pool-can-tell.md) as a site that was down while its servers were lost.
 
-**Cost.** A pause or a jump of time of 100 ms pages if two failure domains restart meanwhile.
-
-**What is left.** A snapshot from between a crash and the next start shows no skip. It [leaves the same bits](../what-no-pool-can-tell.md) as a site that was down while its servers were lost.
+**Built and undone.** A host that is put back while its site runs has skipped slots. So a site that skipped 100 ms told its upper node, which let only the servers vouch for that span. That paged for the loss, but also [after harmless stalls](V1706-pause-pages-beside-dead-servers.md). It first needs servers that still vouch after a stall, and a roll that drops long-dead ones.
 
 **Tried.** A site's word settled no earlier run. The marked test then passed. By reading, it would also page after every crash of a whole pool, which loses nothing. So that was undone.
 
-**Test.** `faults.site_is_put_back_with_its_memory`, which is marked.
+**Test.** `faults.site_is_put_back_with_its_memory` and `faults.site_may_have_been_put_back_as_it_ran`, which are marked.

@@ -8,8 +8,8 @@
 
 **Cause.** Run 0 of a ledger stands for unknown runs, and keeps the operator's word. Four places opened it again by overwriting it whole.
 
-**Fix.** They share one function, which keeps that word.
+**Fix.** A pause [no longer opens it](V1706-pause-pages-beside-dead-servers.md). The other three places share one function, which keeps that word.
 
-**Test.** `faults.later_pause_does_not_settle_an_accepted_doubt`.
+**Test.** Those of V1706 show that a pause opens no doubt. The other three places were found by reading, and have none.
 
 **Cost.** None.

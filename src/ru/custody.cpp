@@ -1,7 +1,6 @@
 #include "ru/custody.h"
 
 #include "protocol/block_check.h"
-#include "protocol/pause_messages.h"
 #include "protocol/subject.h"
 
 namespace ranpool::ru {
@@ -181,9 +180,8 @@ bool Custody::on_decoded(const DecodedPart& part, Bytes bytes) {
 
 void Custody::report(Slot slot, Pair pair) {
   pair_ = pair;
-  if (!is_silent_) marks_.report(slot, pair);
-  memory_.set_may_be_old(marks_.has_unrecorded_pause());
   if (run_.is_serving()) memory_.grow_older();
+  if (!is_silent_) marks_.report(slot, pair);
   holders_.tick(pair);
   recaller_.tick(pair.owner);
 }
@@ -318,9 +316,6 @@ bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
       return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });
     case Safe::kType:
       return for_each_entry<Safe>(payload, [&](const Safe& safe) { return marks_.on_safe(safe.block); });
-    case Pauses::kType:
-      return for_each_entry<Pauses>(payload,
-                                    [&](const Pauses& said) { marks_.on_recorded_pauses(said.count); });
     case Intake::kType:
       return for_each_entry<Intake>(payload, [&](const Intake& intake) { intake_.on_intake(intake); });
     case Vacancy::kType:

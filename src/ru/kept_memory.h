@@ -62,10 +62,8 @@ class KeptMemory {
   void grow_older() {
     const std::uint32_t age = header_.age.load(std::memory_order_relaxed) + 1;
     header_.age.store(age, std::memory_order_relaxed);
-    if (age_ != nullptr) age_->store(may_be_old_ ? 0 : kHasAge | age, std::memory_order_release);
+    if (age_ != nullptr) age_->store(kHasAge | age, std::memory_order_release);
   }
-  /// While it may, the host keeps no age, so that a crash does not hide the doubt.
-  void set_may_be_old(bool may_be_old) { may_be_old_ = may_be_old; }
   /// Once it has no roll, so that the host need not keep the age.
   void forget_age() {
     if (age_ != nullptr) *age_ = 0;
@@ -119,7 +117,6 @@ class KeptMemory {
 
   Header& header_;
   std::atomic<std::uint64_t>* age_ = nullptr;
-  bool may_be_old_ = false;
   SavedRoll* rolls_ = nullptr;
   Origin* origins_ = nullptr;
   std::span<Link> links_;

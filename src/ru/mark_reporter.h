@@ -45,10 +45,6 @@ class MarkReporter {
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
 
-  /// As protocol::Pauses.
-  bool has_unrecorded_pause() const { return recorded_pauses_ < pauses_; }
-  void on_recorded_pauses(std::uint32_t count) { recorded_pauses_ = std::max(recorded_pauses_, count); }
-
  private:
   struct User {
     std::optional<Seq> echoed;  ///< of its present generation
@@ -105,9 +101,6 @@ class MarkReporter {
   std::size_t next_unsafe_ = 0;
   std::size_t next_unvacated_ = 0;
   protocol::PairNotice notice_{.slot = slot_at(kLongAgo), .pair = {}};
-  std::optional<Slot> served_in_;  ///< the last report's slot, if the run served then
-  std::uint32_t pauses_ = 0;
-  std::uint32_t recorded_pauses_ = 0;
 };
 
 }  // namespace ranpool::ru

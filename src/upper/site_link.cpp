@@ -1,7 +1,5 @@
 #include "upper/site_link.h"
 
-#include "protocol/pause_messages.h"
-
 namespace ranpool::upper {
 namespace {
 
@@ -167,8 +165,6 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
           [&](const OldMark& mark) { places_.on_old_mark(mark); });
     case Gone::kType:
       return each.operator()<Gone>(has_own_block, [&](const Gone& gone) { places_.on_gone(gone); });
-    case Pauses::kType:
-      return for_each_entry<Pauses>(payload, [&](const Pauses& said) { on_pauses(said.count); });
     case Seal::kType:
       return for_each_entry<Seal>(payload, [&](const Seal& seal) {
         stopping_ = run();
@@ -242,9 +238,7 @@ void SiteLink::on_stop() {
 
 void SiteLink::on_echo(const RollEcho& echo) {
   // It closes a roll only once every ACK that its memory knows of is safe.
-  // One whose clock is behind may have yet to notice a pause.
-  const bool is_on_time = notice_.slot > slot_at(context_.now) - Pauses::kLeast;
-  if (roll_.on_echo(echo, speaks_for_all() && is_on_time, outbox_) && !alarm_.are_earlier_settled())
+  if (roll_.on_echo(echo, speaks_for_all(), outbox_) && !alarm_.are_earlier_settled())
     alarm_.settle_earlier();
 }
 
@@ -353,17 +347,6 @@ void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
   if (phase == Phase::kFresh) places_.attach_all(base);
   recorded_by_ = calls_.last();
   turn_.renew();
-}
-
-// Run 0 stands for whatever the site may have forgotten, until the servers have answered for it.
-void SiteLink::on_pauses(std::uint32_t count) {
-  if (pauses_.first != run() || pauses_.second < count) {
-    pauses_ = {run(), count};
-    doubt_unknown_runs(ledger_);
-    alarm_.on_runs();
-    pauses_saved_by_ = calls_.last();
-  }
-  if (calls_.is_synced(pauses_saved_by_)) outbox_.add(Pauses{count});
 }
 
 void SiteLink::on_seal() {

@@ -83,7 +83,6 @@ class SiteLink {
   /// Whether the present run's memory has every unsettled run's ACKs and third copies.
   bool speaks_for_all() const;
   void on_echo(const protocol::RollEcho& echo);
-  void on_pauses(std::uint32_t count);
   void on_seal();
   void on_stray(const protocol::CopyId& block, protocol::RunOutbox& outbox);
   bool can_list(const protocol::BlockId& block) const {
@@ -126,10 +125,8 @@ class SiteLink {
   Alarm alarm_{context_, ledger_, handing_, places_, boots_, census_, warrantor_};
 
   protocol::PairNotice notice_;
-  Boot boot_ = 0;                           ///< that sent it
-  Calls::Number recorded_by_ = 0;           ///< the run, or its seal
-  std::pair<RunId, std::uint32_t> pauses_;  ///< as the run last told them
-  Calls::Number pauses_saved_by_ = 0;
+  Boot boot_ = 0;                  ///< that sent it
+  Calls::Number recorded_by_ = 0;  ///< the run, or its seal
   protocol::WriteRation starts_;
   node::FolderId folder_ = 0;  ///< the last that it has noted for the site
   Slot heard_ = 0;             ///< as Boots::now: the present run

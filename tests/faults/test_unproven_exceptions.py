@@ -71,17 +71,9 @@ class UnprovenExceptions(FaultTest):
         pool.resume(pool.site)
         return pool
 
+    @open_bug("L842")
     def test_site_may_have_been_put_back_as_it_ran(self) -> None:
         pool = self.pause_while_the_servers_are_lost()
-        pool.start()
-        pool.expect_service()
-        pool.expect("it pages", pool.alarms)
-
-    def test_site_may_have_been_put_back_as_it_ran_and_then_crashes(self) -> None:
-        pool = self.pause_while_the_servers_are_lost()
-        pool.start(*pool.servers)
-        pool.expect_service(10)
-        pool.kill(pool.site)
         pool.start()
         pool.expect_service()
         pool.expect("it pages", pool.alarms)
@@ -92,21 +84,15 @@ class UnprovenExceptions(FaultTest):
         pool.resume(pool.site)
         pool.expect_service()
 
-    def test_later_pause_does_not_settle_an_accepted_doubt(self) -> None:
-        pool = self.pause_while_the_servers_are_lost()
-        pool.start()
+    def test_whole_pool_pauses_with_no_page(self) -> None:
+        pool = self.serving(Pool())
+        pool.pause(*pool.nodes)
+        pool.allow(0.15)
+        pool.resume(*pool.nodes)
         pool.expect_service()
-        pool.until("it pages", pool.pages)
-        pool.allow(0.2)
-        pool.accept()
-        pool.until("the page clears", lambda: not pool.pages())
-        self.pause_briefly(pool)
-        pool.allow(0.3)
-        pool.site.turn(leave=0.01)
-        pool.until("a user ends", lambda: pool.upper.count("end"))
-        self.assertFalse(pool.upper.records("end")[0].value, "its end is settled")
+        pool.allow(1.6, pool.alarms)
+        self.assertFalse(pool.alarms())
 
-    @open_bug("V1706")
     def test_site_pauses_long_after_two_servers_died(self) -> None:
         pool = self.serving(Pool(servers=5, etcd=True))
         for server in pool.servers[:2]:
@@ -114,7 +100,7 @@ class UnprovenExceptions(FaultTest):
             pool.allow(0.5)
             pool.serve()
         self.pause_briefly(pool)
-        pool.allow(2.5, pool.alarms)
+        pool.allow(1.6, pool.alarms)
         self.assertFalse(pool.alarms())
 
     @open_bug("L842")
