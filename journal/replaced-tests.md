@@ -391,7 +391,7 @@ A model that wrote none of them read these, up to 360c231b. It built and ran not
 
 ## The changes since 360c231b
 
-A model that wrote none of them read a8d70353, a2936ff2, and those from 293dc20d up to d25e10d2. It built nothing and ran no test. Since 293dc20d, neither checker nor the search has changed, and no limit has grown.
+A model that wrote none of them read a8d70353, a2936ff2, and those from 293dc20d up to 6b12756a. It built nothing and ran no test. Since 293dc20d, neither checker nor the search has changed, and no limit has grown.
 
 ### Looser, to fit a fix
 
@@ -422,3 +422,5 @@ None of the old tests was wrong. Each change follows a cost that the changelog r
 | The tests of H461, H1059, H1150, H1420, L841, L1003, L1004, L1421, S567, S1100, T2, T18, T1201, T1305, V1357, W415 and W463 that lost their marks | Stricter, with the same seeds and limits. L1003's replays one seed, which any change of timing could make pass, but a unit test has its cause |
 | `LinkFall.NoLaterSlotIsLate...` | Stricter. It plays 200 seeds for 40, and keeps its mark |
 | `Runs.AFreshOneSays...`, `FaultyDu.*`, the played pool, the lists of keys and the etcd harness | They follow changed interfaces, and are as strict |
+| `site_pauses_long_after_two_servers_died` | **It lost its mark, and now watches for 1.6 s in place of 2.5.** That still exceeds the second after which a doubt pages |
+| Three tests of the page for a site's pause | They went with that fix, which was undone. One stays, marked as L842, and two are deleted |

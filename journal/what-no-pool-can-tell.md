@@ -44,7 +44,7 @@ In history A a site's virtual machine is paused, both holders lose their disks, 
 
 State that is put back as files is [told apart](bugs/L406-old-state-serves-at-once.md).
 
-**Verdict: fails.** The histories are alike, but they need no different answers. Two domains have failed in A, and a pool that cannot know may page. It could also refuse B's ACKs while the upper node is away. A pause now pages. A snapshot of a crashed site is open as [L842](bugs/L842-snapshot-of-a-sites-memory.md), since its history A is a crash of the whole pool.
+**Verdict: fails.** The histories are alike, but they need no different answers. Two domains have failed in A, and a pool that cannot know may page. It could also refuse B's ACKs while the upper node is away. A page for each pause was built and undone. This is open as [L842](bugs/L842-snapshot-of-a-sites-memory.md).
 
 ## An end whose ledger was given up
 
