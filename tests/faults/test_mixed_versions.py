@@ -30,5 +30,6 @@ class MixedVersions(FaultTest):
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
             for datagram in datagrams:
                 out.sendto(datagram, (server.host.address, server.port))
-        pool.expect("all are counted", lambda: server.metric("mismatched_datagrams_total") == len(datagrams))
+        # Their tags are of another kind, so nothing that they say is believed.
+        pool.expect("all are counted", lambda: server.metric("rejected_datagrams_total") == len(datagrams))
         pool.expect("the log says why", lambda: "its protocol version is 6" in server.log())

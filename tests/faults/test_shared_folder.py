@@ -34,6 +34,10 @@ class SharedFolder(FaultTest):
 
     def test_shared_folder_is_known_after_a_slow_stop(self) -> None:
         pool = self.serving(self.in_one_folder())
+        pool.until(
+            "all have left facts",
+            lambda: all(any(pool.folder.glob(f"facts/{node}.*.json")) for node in pool.nodes),
+        )
         pool.stop(*pool.sites)
         pool.stop(*pool.servers)
         stopped = time.time()

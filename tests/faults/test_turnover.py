@@ -55,7 +55,11 @@ class Turnover(FaultTest):
             pool.power_off(pool.site)
         # The site does not hear the new life, and so does not repeat its marks.
         heal = pool.cut([pool.upper], [pool.site], one_way=True)
+        # Servers that answered would have the backup refused, and `adopt` would then end every UE.
+        heal_servers = pool.cut([pool.upper], pool.servers)
         pool.start()
+        pool.until("it has its site", lambda: pool.upper.metric("sites_held"))
+        heal_servers()
         pool.until("it hands slots in", lambda: pool.upper.count("submit", since=pool.upper.started) > 100)
         heal()
         aired = pool.site.count("air")
