@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from harness import FaultTest, Node, Pool
+from harness import FaultTest, Node, Pool, open_bug
 from harness.system import BUILD, Word
 
 CELL: dict[str, Word] = {
@@ -157,6 +157,22 @@ class Du(FaultTest):
         pool.etcd.write_settings(pool.site.folder, "root")
         self.expect_refusal(pool, "a user that may only read")
         self.assertEqual(pool.etcd.text(""), "")
+
+    @open_bug("S1707")
+    def test_du_that_can_write_the_store_is_refused_though_it_was_away(self) -> None:
+        pool = self.configured()
+        assert pool.etcd
+        pool.etcd.write_settings(pool.site.folder, "root")
+        pool.site.may_exit = True
+        heal = pool.cut_from_etcd(pool.site)
+        pool.start(*pool.servers, pool.site)
+        pool.until("it misses the store", lambda: "cannot use etcd" in pool.site.log())
+        heal()
+        pool.until(
+            "it serves or ends",
+            lambda: not pool.site.is_running or any(line.rest[:1] == ["ok"] for line in lines_of(pool.site)),
+        )
+        self.assertFalse(pool.site.is_running, "it serves")
 
     def test_du_that_can_write_a_shared_folder_is_refused(self) -> None:
         pool = self.configured()
