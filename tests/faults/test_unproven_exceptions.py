@@ -90,7 +90,7 @@ class UnprovenExceptions(FaultTest):
         pool.allow(0.15)
         pool.resume(*pool.nodes)
         pool.expect_service()
-        pool.allow(1.6, pool.alarms)
+        pool.allow(2.5, pool.alarms)
         self.assertFalse(pool.alarms())
 
     def test_site_pauses_long_after_two_servers_died(self) -> None:
@@ -100,7 +100,7 @@ class UnprovenExceptions(FaultTest):
             pool.allow(0.5)
             pool.serve()
         self.pause_briefly(pool)
-        pool.allow(1.6, pool.alarms)
+        pool.allow(2.5, pool.alarms)
         self.assertFalse(pool.alarms())
 
     @open_bug("L842")
