@@ -31,6 +31,33 @@ std::unique_ptr<MapStore> open_etcd(const std::filesystem::path& folder, const s
   return std::make_unique<EtcdStore>(std::move(config), session.first->second);
 }
 
+/// An empty etcd is no new pool if the folder has a map: that would bring its removed nodes back.
+class EtcdBesideAFile final : public MapStore {
+ public:
+  explicit EtcdBesideAFile(const std::filesystem::path& folder)
+      : etcd_(open_etcd(folder, "")), file_(folder / kMapFile) {}
+
+  std::string name() const override { return etcd_->name(); }
+  Stored read(const std::stop_token& stop) override {
+    Stored stored = etcd_->read(stop);
+    if (!stored.text && exists(file_)) {
+      throw InputError(name() + " is empty, but " + file_.string() +
+                       " has a map. Move it into etcd, as deployment.md says");
+    }
+    return stored;
+  }
+  bool replace(const Stored& expected, const std::string& text, const std::stop_token& stop) override {
+    return etcd_->replace(expected, text, stop);
+  }
+  void wait(const Stored& known, Millis limit, const std::stop_token& stop) override {
+    etcd_->wait(known, limit, stop);
+  }
+
+ private:
+  std::unique_ptr<MapStore> etcd_;
+  std::filesystem::path file_;
+};
+
 template <typename Parse>
 auto naming(const MapStore& store, Parse&& parse) {
   try {
@@ -54,7 +81,7 @@ void swap_in(MapStore& store,
 }  // namespace
 
 std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder) {
-  if (has_etcd(folder)) return open_etcd(folder, "");
+  if (has_etcd(folder)) return std::make_unique<EtcdBesideAFile>(folder);
   return std::make_unique<FileStore>(folder / kMapFile);
 }
 

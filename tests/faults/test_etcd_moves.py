@@ -35,6 +35,21 @@ class EtcdMoves(FaultTest):
         pool.until("all lack the map", lambda: all(node.metric("map_unreachable") for node in pool.nodes))
         serve_until_all_follow(new)
 
+    def test_map_moves_from_the_folder_to_etcd(self) -> None:
+        pool = self.use(Pool(sites=2, etcd=True))
+        assert pool.etcd
+        (pool.folder / "etcd.yaml").unlink()
+        pool.command("remove", "site-1", "--force", "--shared")
+        pool.etcd.write_settings(pool.folder)
+        refused = pool.command("drain", "site-0", check=False)
+        self.assertEqual(refused.status, 2, refused.output)
+        self.assertIn("pool-map.json has a map", refused.output)
+
+        pool.etcd.put("", (pool.folder / "pool-map.json").read_text())
+        pool.start()
+        pool.expect_service(20, pool.site)
+        self.assertFalse(pool.sites[1].count("pass"), "the removed site got an ACK")
+
     def test_etcd_starts_once_without_its_data(self) -> None:
         pool = self.serving(Pool(etcd=True))
         assert pool.etcd

@@ -81,6 +81,10 @@ class Etcd:
         found = self._range(f"ranpool/map{suffix}").get("kvs")
         return base64.b64decode(found[0]["value"]).decode() if found else ""
 
+    def put(self, suffix: str, text: str) -> None:
+        """The same key. Only while it has no users."""
+        self._post("kv/put", key=encoded(f"ranpool/map{suffix}"), value=encoded(text))
+
     def add_users(self) -> None:
         """They are root and reader."""
         for name in "root", "reader":
