@@ -14,6 +14,11 @@ The part of the share that [T11](T11-refusals-after-a-crash.md) gave the standby
 
 **Test.** `cases.sim-server-crash-in-tiny-pool-on-a-thin-link`. None of 40 seeds has a refusal for the link. `sim-server-pair-cut-in-surge` still holds.
 
-**Cost.** If such a plan is refused for the cores, its bytes go unused in that slot. A site that asks for more than its share may still be refused for those 2 ms. The refusals for `cores` were not looked at, and `size` was not run again for T215's sites.
+**Cost.** If such a plan is refused for the cores, its bytes go unused in that slot. A site that asks for more than its share may still be refused for those 2 ms.
 
 **Tried.** Spending the whole share at once was [T5](T5-pair-cut-overgrants.md), which made admitted slots late. T11 tried larger reserves, which raised other refusals.
+
+**The refusals for `cores`.** `faults.size_with_racks_and_a_kill_in_a_longer_run` had passed narrowly, with 105 servers just under 0.1%. It then failed with 0.11%. The change that tipped it was not traced.
+A server grants no more than its partner could take over, and it kept to that limit even while it took over from that partner. It now keeps no such margin for a lost one.
+In a like run with 105 servers, the refused PRBs fell from 0.128% to 0.075%, and `size` answers with 20 servers. Most of the rest come as the sites start on their new pairs.
+The cost is that a partner that is wrongly suspected has no such margin either, for eight slots at most. That matters only if the other server then crashes.

@@ -122,13 +122,15 @@ void Cores::look_at(Slot slot) {
 //
 // The partner has the samples, so it repeats only the jobs. That matters for one block, in a crash at the
 // very end of a full slot, and so it shares the time that is kept for errors of estimate.
+//
+// A lost partner can take nothing over, so what it could bear is no limit.
 Ledger::Block Cores::work_of(const Cost& cost, const Claim& claim) const {
   const Nanos tail = cost.serial * (host_.cores - 1);
   return {.work = cost.all(),
           .packets = cost.packets,
           .redo = std::max<Nanos>((cost.largest > 0 ? cost.largest : cost.jobs) + tail - unsold_, 1),
           .tokens = claim.tokens,
-          .partner = claim.partner,
+          .partner = claim.partner.server == lost_ ? Partner{} : claim.partner,
           .tail = tail,
           .is_several = cost.largest > 0};
 }
