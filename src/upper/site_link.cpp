@@ -386,6 +386,9 @@ void SiteLink::watch_removal() {
                         (present != 0 && is_sealed(present));
   if (removed_slots_ == 0 || !has_gone) return;
   if (present == 0 && (removed_slots_ % kSilentSlots != 0 || !places_.has_users())) return;
+  // This costs a turn, and the site can name one run after another. A held warrant's start has paid for it.
+  if (!is_overdue && !warrantor_.is_held() && !starts_.take(context_.settings, context_.steady(context_.now)))
+    return;
   give_up_present(0);
   // If it is heard again it starts over, and so learns of its users' ends.
   if (is_overdue) outbox_.set_run(0);
