@@ -16,6 +16,8 @@ A host that restarts before it has served for a second still passes for a new on
 
 **A wrong first version.** A server waited for the pool's time before it entered its folder. Servers that start alone have none, so `faults.retired_server_hands_over_the_last_copies` failed. It now waits for four looks at the store.
 
+**A wrong second version.** Uptime counted from the server's first turn. A start waits for a silent store before that turn, so a host that was replaced meanwhile seemed the younger. The test failed in 5 of 24 runs. Uptime now counts from before that wait. The quick looks that a young start asks for no longer count among the four, of which healthy servers had used up to three.
+
 **Test.** `faults.host_that_never_reached_the_store_returns_beside_its_replacement`. `TurnsTest.AHostThatServedUnenteredAndHasRebootedRetiresNobody` and `AHostWhoseClockIsBehindStillReplacesAnother` cover the edges.
 
 **Cost.** One more field for each server in the store.

@@ -69,8 +69,12 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
     } else if (process_.turns != nullptr) {
       keeper_.serve(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
     } else if (has_map) {
+      // A young start asks for many looks at once, which would use up its wait for the pool's time.
+      const node::KnownMap& known = *process_.known_map;
+      const bool is_asked = known.warrants_asked() != known.warrants_date();
       read_warrants(stop);
-      enter_server(stop);
+      const node::OwnStart own = known.own_start();
+      if (!is_asked || own.began || own.is_awaited) enter_server(stop);
     }
     grant_petitions(has_map, stop);
     if (turn_trouble_.end()) process_.log(false, "the store of turns is back");

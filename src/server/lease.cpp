@@ -14,6 +14,13 @@ constexpr Nanos kAskEvery = millis(25);
 constexpr Nanos kForAPermit = millis(100);
 constexpr Nanos kToLearnTheTime = millis(1000);
 
+// On the steady clock. Until the pool's time is known, `said_at` has it, if the process or a shard has told.
+Nanos boot_time(const protocol::Context& context) {
+  const node::OwnStart told = context.host.known_map().own_start();
+  if (told.began) return context.steady(*told.began);
+  return told.said_at != 0 ? told.said_at : kNever;
+}
+
 }  // namespace
 
 void Lease::grow() {
@@ -68,7 +75,7 @@ void Lease::tick() {
   if (const node::Start start{context_.boot, context_.host.life()}; own_.start != start || has_left) {
     own_.start = start;
     own_.is_awaited = false;
-    booted_ = std::min(booted_, now);
+    if (booted_ == kNever) own_.said_at = booted_ = std::min(boot_time(context_), now);
     began_ = asks_at_ = now;
     is_joining_ = true;
   }
