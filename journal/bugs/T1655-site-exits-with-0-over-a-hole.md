@@ -1,6 +1,6 @@
 # T1655: a site exits with 0 though an acknowledged block waits behind an open one
 
-**Status:** mended
+**Status:** open
 
 **Found by** a model, by reading.
 
@@ -8,8 +8,8 @@
 
 **Cause.** That gauge counted only blocks below a mark, and so neither those above it nor strays.
 
-**Fix.** While a site drains or stops, the gauge is at least 1 until `Custody::has_handed_over`.
+**Fix.** None.
 
-**Test.** `ru.Serving.AStopWithAnAckBehindAnOpenBlockShowsThatItIsUnsafe` failed without the fix.
+**Built and undone.** While a site stopped, the gauge was at least 1 until `Custody::has_handed_over`. A site in a live test's plain stop under load then exited with 1 in two runs of four, probably since an open block cannot end once its site stops. The site must first give such blocks up, and wait for those behind them.
 
-**Cost.** A site that is stopped while such a block waits for a faded user now exits with 1.
+**Test.** `ru.Serving.AStopWithAnAckBehindAnOpenBlockShowsThatItIsUnsafe` is marked.

@@ -406,6 +406,24 @@ TEST(Search, AnAcceptCoversNoLaterAckOfAReplacedPool) {
   EXPECT_FALSE(failure);
 }
 
+/// Only that symptom counts as the bug, so that its mark hides no other failure.
+void expect_open(const char* bug, const std::string& file, const std::string& symptom) {
+  const std::optional<Failure> failure = first_failure("open/" + file, 0, 1);
+  if (failure) {
+    EXPECT_EQ(failure->headline, symptom);
+  }
+  const test::OpenBug open_bug(bug);
+  EXPECT_FALSE(failure);
+}
+
+TEST(Search, AUserThatHasLeftIsEndedAfterCutsRebootsAndRemovals) {
+  expect_open("H1709", "user-leaves-and-never-ends.yaml", "left a user stuck (left, but never ended)");
+}
+
+TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) {
+  expect_open("T2", "crash-in-a-wide-surge.yaml", "broke on_time, with a crash");
+}
+
 TEST(Search, ALossPagesThoughAServersOtherHostHeldTheBlocks) {
   expect_none_fails("old-host-holds-the-last-blocks.yaml", 0, 48);
 }
