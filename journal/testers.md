@@ -10,6 +10,15 @@ Each tester was a model that had written none of the code. It had the brief, the
 | 68cbbff3 | Clients and the planner's tools | 20 random networks, about 75 changes of keys, and 137 odd files. Of 456 hours, 450 held | 1 wrong block and 3 wrong verdicts |
 | bb7359a2 | The fixes of stores, keys and clocks | Directed plays, and two upgrades | 2 losses, 1 wrong answer and 2 outages. Fixes had caused both outages |
 | 66b92223 | The fixes of the ledger, and the clients' record | 92 random runs in 28 mixes, of which 85 were clean | 1 hidden loss, 1 outage and 1 late downlink |
+| 293dc20d | The clients' record | 86 seeded runs with about 720,000 ACKs, and about 35 directed plays | 2 losses, 1 wrong answer and 1 outage |
+| 293dc20d | The operator's tools | 178 random sequences, of which 149 held. 22 were upgrades | 2 hangs, 1 false refusal, 1 false page and 2 untrue steps |
+| 293dc20d | Clients and the planner's tools | 30 live runs, about 1.4 million decodings and 90 odd files | 1 loss, 1 wrong block, 2 wrong answers, 2 hangs and 1 untrue refusal |
+| 61ef0cfb | The fixes of the core | 15 sequences, 10 load runs and 17 directed plays | 1 wrong answer, 1 outage and 2 false pages, all caused by fixes |
+| 61ef0cfb | The fixes of DUs, keys and the receiver | Directed plays, upgrades, and 240,000 decodings | 1 wrong answer and 1 hole, both of one fix |
+
+## Searches
+
+On 06b48cf7, none of 30,000 fresh `ledger` schedules failed. One of 600 surges did (T2), and two of 2,800 schedules of the other kinds. Those are H1709, and seed 173500463, which leaves a site of one-core servers without uplink and resembles H54.
 
 ## Runs that failed, and were not traced
 
@@ -20,6 +29,9 @@ None of these showed a lost block. They have no bug file.
 - Two runs on 68cbbff3 refused healthy ledgers after two restores of etcd. They resemble H908, and were not replayed after its fix.
 - One run on 66b92223 handed over six unacknowledged blocks in doubt after sites had drained. In four others, up to 16 blocks stayed held, probably because the tester's MAC gave them up without a word.
 - One DU had 2 CRC failures in 6,343 PDUs at 45 dB, and one application was told of a loss when nothing was lost.
+- On 293dc20d, eight sequences and one load run got too few ACKs on overloaded CPUs. In another load run, 171 acknowledged blocks were still held at the end, probably behind blocks that the MAC had stopped resending (W1310). In one with a MAC that throws, a block was delivered whose pass the MAC had not heard.
+- At a load of over 100, four tests failed once and passed later: `servers_restart_in_turn_with_many_blocks_of_an_absent_site`, `crashes_in_turn_leave_no_doubt_with_shared_storage`, `site_whose_host_is_behind_leaves_a_wrong_raw_clock`, and a play in which a deaf site holds up a drain.
+- Three of 25,926 right blocks with a CRC of zeros did not pass in four redundancy versions. Their limited buffers were only 40 bytes larger than they were.
 
 ## Flaky tests
 

@@ -4,7 +4,7 @@
 
 **Found by** a model that read the code while it mended [W463](W463-backup-of-the-last-turn-is-restored.md).
 
-**How it showed.** By reading. An upper node with two sites started on a backup from before one site's restart, and was refused. It was then refused with its latest storage too.
+**How it showed.** By reading. An upper node with two sites that started on a backup from before one site's restart would be refused. It would then be refused with its latest storage too.
 
 **Cause.** Each site took its turn by itself. The backup passed for the other site's latest, and took that turn.
 

@@ -79,3 +79,5 @@ Three more causes were then traced, and [bounded at the sender](../refusing-less
 
 The last rule at first left out the time for noticing the crash. It held on ten seeds, and failed on two of eight after an unrelated change of timing.
 None of 300 fresh surges from seed 117000000 was late. That search ran before this time was added, and before the credit halved in an outage.
+
+Of 600 fresh surges on 06b48cf7, seed 173400452 is late. It was not traced, and `search.Search.ACrashInAWideSurgeMakesNoSlotLate` is marked. Most of the lateness at true time was [T1704](T1704-first-slots-are-granted-on-a-guess.md).
