@@ -424,3 +424,7 @@ None of the old tests was wrong. Each change follows a cost that the changelog r
 | `Runs.AFreshOneSays...`, `FaultyDu.*`, the played pool, the lists of keys and the etcd harness | They follow changed interfaces, and are as strict |
 | `site_pauses_long_after_two_servers_died` | **It lost its mark, and now watches for 1.6 s in place of 2.5.** That still exceeds the second after which a doubt pages |
 | Three tests of the page for a site's pause | They went with that fix, which was undone. One stays, marked as L842, and two are deleted |
+
+## Two changes that no second model has checked
+
+Under ThreadSanitizer on an overloaded machine, T4's marked test reached CTest's limit of 600 s, and another test of the simulator took 596 s. The first now searches its 200 seeds from 52, which shows the bug. The suite's limit, which only guards against a hang, is now that of the search's suite. No assertion changed.

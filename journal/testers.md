@@ -15,6 +15,7 @@ Each tester was a model that had written none of the code. It had the brief, the
 | 293dc20d | Clients and the planner's tools | 30 live runs, about 1.4 million decodings and 90 odd files | 1 loss, 1 wrong block, 2 wrong answers, 2 hangs and 1 untrue refusal |
 | 61ef0cfb | The fixes of the core | 15 sequences, 10 load runs and 17 directed plays | 1 wrong answer, 1 outage and 2 false pages, all caused by fixes |
 | 61ef0cfb | The fixes of DUs, keys and the receiver | Directed plays, upgrades, and 240,000 decodings | 1 wrong answer and 1 hole, both of one fix |
+| 66288b8d | The clients' record | 60 runs in 24 mixes with 294,811 ACKs, of which 53 were clean | None confirmed. The other seven are below |
 
 ## Searches
 
@@ -22,7 +23,7 @@ On 06b48cf7, none of 30,000 fresh `ledger` schedules failed. One of 600 surges d
 
 ## Runs that failed, and were not traced
 
-None of these showed a lost block. They have no bug file.
+None of these showed a lost block, but for the last item. They have no bug file.
 
 - Eleven of the operator's sequences stopped before their check for losses. Five met the documented pause after a fault of the storage, four a second page after a restore, and two a page after a site's power cut and a restart of all servers.
 - One command on a shared folder was refused until it was given `--shared`.
@@ -32,6 +33,8 @@ None of these showed a lost block. They have no bug file.
 - On 293dc20d, eight sequences and one load run got too few ACKs on overloaded CPUs. In another load run, 171 acknowledged blocks were still held at the end, probably behind blocks that the MAC had stopped resending (W1310). In one with a MAC that throws, a block was delivered whose pass the MAC had not heard.
 - At a load of over 100, four tests failed once and passed later: `servers_restart_in_turn_with_many_blocks_of_an_absent_site`, `crashes_in_turn_leave_no_doubt_with_shared_storage`, `site_whose_host_is_behind_leaves_a_wrong_raw_clock`, and a play in which a deaf site holds up a drain.
 - Three of 25,926 right blocks with a CRC of zeros did not pass in four redundancy versions. Their limited buffers were only 40 bytes larger than they were.
+- Seven runs on 66288b8d. Two had PDU errors like W1310's, one of them with a MAC that may have claimed its blocks (`plain` 77117, `hostmove` 77133). One had a block in doubt like W1621's (`all` 77116). In two, a few blocks were still held after the drain (`crash` 77312, `onemove` 77127). In two, a site that could not use etcd exited with 3, or with 2 and "bad file" (`all` 77316, `hostmove` 77233).
+- That check's checker excused 52 lost blocks, since their site had rebooted and two domains had been harmed within a second. That is looser than the promise, and nobody audited them.
 
 ## Flaky tests
 

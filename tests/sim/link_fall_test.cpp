@@ -46,9 +46,9 @@ TEST_P(LinkFalls, OnlySlotsThatWereGrantedBeforeItCouldShowAreLate) {
 INSTANTIATE_TEST_SUITE_P(Seeds, LinkFalls, testing::Range(1, 17));
 
 TEST(LinkFall, NoLaterSlotIsLateThoughTheDownlinkQueuedFirst) {
-  // Any change of timing changes which seeds show it.
+  // Any change of timing changes which seeds show it. It starts at one that does.
   std::set<Slot> late;
-  for (int seed = 1; seed <= 200 && late.upper_bound(50) == late.end(); ++seed)
+  for (int seed = 52; seed <= 251 && late.upper_bound(50) == late.end(); ++seed)
     late = late_after_fall(40, seed);
   const test::OpenBug open_bug("T4");
   EXPECT_EQ(late.upper_bound(50), late.end());
