@@ -50,6 +50,8 @@ class SlowStop(FaultTest):
     def test_server_stops_while_no_file_syncs_and_its_spool_is_written(self) -> None:
         pool = self.serving(Pool(servers=2))
         server = pool.servers[0]
+        # H1710: a sync that hangs just after the start can hold up the stop.
+        pool.allow(0.5)
         # Longer than the test's patience.
         server.host.fail_disk(str(server.folder), sync_s=100)
         pool.power_off(pool.upper)
