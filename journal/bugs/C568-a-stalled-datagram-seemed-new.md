@@ -8,8 +8,8 @@
 
 **Cause.** Not known. The time of reading stands in for the kernel's stamp if there is none, or if the host's clock seems to have been stepped within a second. Either would do it.
 
-**Fix.** None.
+**Fix.** One way to get no stamp is closed. The kernel turns stamps on and off a while after the first socket asks and the last one closes. The test closed the socket with which it had waited for them before it opened the next, and now keeps it open. It is not known that this was the cause.
 
 **Test.** None is marked, since no trigger is known.
 
-**Tried.** The test then passed 300 times in a row, in one process.
+**Tried.** The test then passed 300 times in a row, in one process, and 188 times on a host where no pool kept the stamps on.

@@ -447,14 +447,15 @@ TEST_F(RuntimeTest, ANodeThatIsNeverDoneDoesNotStarveItsNeighbour) {
 }
 
 TEST_F(RuntimeTest, AfterAStallDatagramsComeBeforeTheTimerAndTheDelayIsRecorded) {
-  // The kernel starts stamping packets a while after the first socket asks for it.
-  ASSERT_TRUE(eventually([listener = std::make_shared<test::Listener>()] {
-    const sockaddr_in own = listener->socket.address().native();
-    sendto(listener->socket.number(), "?", 1, 0, reinterpret_cast<const sockaddr*>(&own), sizeof own);
+  // The kernel starts stamping packets a while after the first socket asks for it, and stops when the last closes.
+  test::Listener listener;
+  ASSERT_TRUE(eventually([&] {
+    const sockaddr_in own = listener.socket.address().native();
+    sendto(listener.socket.number(), "?", 1, 0, reinterpret_cast<const sockaddr*>(&own), sizeof own);
     sleep_for(millis(1));
     const WallNanos unread = wall_now();
     sleep_for(millis(1));
-    return listener->listen() > 0 && listener->heard.back().arrived < unread;
+    return listener.listen() > 0 && listener.heard.back().arrived < unread;
   }));
   Script script;
   std::atomic<int> turns = 0;
