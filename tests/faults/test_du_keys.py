@@ -4,7 +4,7 @@ import json
 import struct
 from typing import Any
 
-from harness import TIME_SCALE, FaultTest, Pool, now
+from harness import TIME_SCALE, FaultTest, Node, Pool, now
 from harness.keys import STEPS, copy_to, give_own_keys, keys, rejected
 from harness.peer import FaultySite, Message
 
@@ -157,11 +157,19 @@ class DuKeys(FaultTest):
         faulty, site, upper = self.faulty_du(pool), pool.sites[1], pool.uppers[1]
         highest = MOST // 2 + faulty.air_ns() // 250_000_000 - 1
 
+        def ask_for(number: int, server: Node) -> None:
+            faulty.send(server, (CENSUS, struct.pack(">HQII?I", 1, 1, 0, number, False, MOST)))
+            faulty.send(server, petition(pool, site.name, number=number, warrant=number))
+
+        # A server keeps only a sender's last petition, so it must have read this one before the next comes.
+        for server in pool.servers:
+            bad = server.metric("bad_messages_total") + 2
+            ask_for(MOST, server)
+            pool.expect("both are refused", lambda: server.metric("bad_messages_total") >= bad)  # noqa: B023
+
         def has_raised_it() -> bool:
             for server in pool.servers:
-                for number in MOST, highest & ~1:
-                    faulty.send(server, (CENSUS, struct.pack(">HQII?I", 1, 1, 0, number, False, MOST)))
-                    faulty.send(server, petition(pool, site.name, number=number, warrant=number))
+                ask_for(highest & ~1, server)
             return bool(book_of(pool)["turns"][site.name]["number"] >= highest & ~1)
 
         pool.until("it has raised all that it may", has_raised_it)
