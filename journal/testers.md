@@ -39,3 +39,16 @@ None of these showed a lost block, but for the last item. They have no bug file.
 ## Flaky tests
 
 Beside a load of 40 to 130 on 32 CPUs, these passed 50 times of 50: `launch.RunTest.DamagedAndMisrouted...` and `docs.operations` on 68cbbff3, and `package.outside` on bb7359a2, after [C1301](bugs/C1301-outside-test-times-its-file.md). The other tests of `launch`, and C4's, were not repeated.
+
+These were repeated on the programs of c8eddc58, on 8 CPUs and with no sanitizer. The three rows of live tests ran side by side, and time ran out before 50.
+
+| Tests | Passes, with no failure |
+| --- | --- |
+| `revocation_ends_what_a_faulty_du_has_raised`, after [C1800](bugs/C1800-test-overwrites-its-own-petition.md) | 60 |
+| `check_of_an_interrupted_simulation`, after [C1801](bugs/C1801-test-inherits-an-ignored-interrupt.md) | 50 |
+| The 56 other fault tests that were added or changed since 293dc20d | 12 each |
+| `docs.operations` | 35 |
+| `package.outside`, on 2 CPUs | 36 |
+| All of `launch` but `FaultsOverDpdk` | 379 in all, and at least 11 each |
+
+In three runs of all 668 fault tests on c8eddc58, only C1800's failed, each time.

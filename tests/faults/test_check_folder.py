@@ -21,6 +21,8 @@ class CheckFolder(FaultTest):
         self.assertEqual(Path("out/report.json").read_text(), report)
 
     def assert_no_alarm_after_an_interrupt(self, *command: str) -> None:
+        # A shell's background job ignores SIGINT, and the child would inherit that.
+        signal.signal(signal.SIGINT, signal.default_int_handler)
         child = spawn([PROGRAM, *command, write("net.yaml", ENDLESS), "--out", "out"], Path("run.log"), {})
         self.addCleanup(child.kill)
         while sum(file.stat().st_size for file in Path("out").glob("history/site-*")) < 100_000:
