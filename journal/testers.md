@@ -15,11 +15,24 @@ Each tester was a model that had written none of the code. It had the brief, the
 | 293dc20d | Clients and the planner's tools | 30 live runs, about 1.4 million decodings and 90 odd files | 1 loss, 1 wrong block, 2 wrong answers, 2 hangs and 1 untrue refusal |
 | 61ef0cfb | The fixes of the core | 15 sequences, 10 load runs and 17 directed plays | 1 wrong answer, 1 outage and 2 false pages, all caused by fixes |
 | 61ef0cfb | The fixes of DUs, keys and the receiver | Directed plays, upgrades, and 240,000 decodings | 1 wrong answer and 1 hole, both of one fix |
-| 66288b8d | The clients' record | 60 runs in 24 mixes with 294,811 ACKs, of which 53 were clean | None confirmed. The other seven are below |
+| 66288b8d | The clients' record | 60 runs in 24 mixes with 294,811 ACKs, of which 53 were clean | 1 untrue exit status. The other seven runs are below |
 
 ## Searches
 
 On 06b48cf7, none of 30,000 fresh `ledger` schedules failed. One of 600 surges did (T2), and two of 2,800 schedules of the other kinds. Those are H1709, and seed 173500463, which leaves a site of one-core servers without uplink and resembles H54.
+
+## The seven runs on 66288b8d
+
+A model traced these from their kept records, and replayed none. The checker reported no broken promise about lost blocks in them.
+
+| Runs | What showed | Cause |
+| --- | --- | --- |
+| `plain` 77117, `hostmove` 77133 | 137 PDU errors, and 6 gaps | W1310. Both had `held_mb: 0.2`, and the tester's MAC has no `will_resend`. Every error names the site's patience. For the six users that were read, the MAC had kept offering later blocks |
+| `all` 77116 | A block in doubt | Probably W1621, by another way. The site had been wiped, and its alert had not been accepted. Its MAC released a user just after two servers had crashed, and a block that had had a NACK came in doubt. The records do not show whether the upper node took that release as the last word |
+| `crash` 77312, `onemove` 77127, `hostmove` 77133 | 1 to 9 blocks were still held | Every acknowledged block had been delivered. The MAC had dropped all 446 sent blocks that were still open without `give_up`, and the site leaves those open while nothing waits for them. Each got its gap at the stop. The held copies are inferred to be of those blocks |
+| `all` 77316 | A site exited with 3, twice | etcd went away during that site's first start. The status is the documented one, and the third start served |
+| `hostmove` 77133 and 77233 | Upper nodes exited with 3 | The tester had filled their storage |
+| `hostmove` 77233 | A site exited with 2 and "bad file" | The tester had taken its file descriptors as it started. The readers of configuration and keys took any failure to open a file for wrong input |
 
 ## Runs that failed, and were not traced
 
@@ -33,8 +46,7 @@ None of these showed a lost block, but for the last item. They have no bug file.
 - On 293dc20d, eight sequences and one load run got too few ACKs on overloaded CPUs. In another load run, 171 acknowledged blocks were still held at the end, probably behind blocks that the MAC had stopped resending (W1310). In one with a MAC that throws, a block was delivered whose pass the MAC had not heard.
 - At a load of over 100, four tests failed once and passed later: `servers_restart_in_turn_with_many_blocks_of_an_absent_site`, `crashes_in_turn_leave_no_doubt_with_shared_storage`, `site_whose_host_is_behind_leaves_a_wrong_raw_clock`, and a play in which a deaf site holds up a drain.
 - Three of 25,926 right blocks with a CRC of zeros did not pass in four redundancy versions. Their limited buffers were only 40 bytes larger than they were.
-- Seven runs on 66288b8d. Two had PDU errors like W1310's, one of them with a MAC that may have claimed its blocks (`plain` 77117, `hostmove` 77133). One had a block in doubt like W1621's (`all` 77116). In two, a few blocks were still held after the drain (`crash` 77312, `onemove` 77127). In two, a site that could not use etcd exited with 3, or with 2 and "bad file" (`all` 77316, `hostmove` 77233).
-- That check's checker excused 52 lost blocks, since their site had rebooted and two domains had been harmed within a second. That is looser than the promise, and nobody audited them.
+- On 66288b8d, the checker excused 52 lost blocks, since their site had rebooted and two domains had been harmed within a second. That is looser than the promise, and nobody audited them.
 
 ## Flaky tests
 
