@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "config/text.h"
 
 namespace ranpool::config {
@@ -123,6 +124,7 @@ std::string read_file(const fs::path& file, std::string_view what, std::size_t m
   std::string bytes;
   for (std::string piece(std::size_t{1} << 16, '\0'); !in.eof();) {
     if (!in || in.read(piece.data(), std::ssize(piece)).bad()) {
+      throw_if_shortage(file.native());
       throw InputError(fmt::format("{}: cannot read the {}: {}", file.string(), what,
                                    std::generic_category().message(errno)));
     }

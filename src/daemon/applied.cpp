@@ -79,7 +79,7 @@ std::optional<Configuration> read_applied(const fs::path& folder) {
 
 std::optional<Configuration> try_applied(const fs::path& folder) try {
   return read_applied(folder);
-} catch (const InputError&) {
+} catch (const std::runtime_error&) {
   return std::nullopt;
 }
 

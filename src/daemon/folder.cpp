@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "live/hypervisor.h"
 #include "protocol/placement.h"
 
@@ -19,6 +20,7 @@ node::Keyring read_keys(std::span<const fs::path> files, std::span<const NodeId>
   node::Keyring keys;
   for (const fs::path& path : files) {
     std::ifstream file(path);
+    if (!file) throw_if_shortage(path.native());
     if (!file) throw InputError(path.string() + ": cannot read the key");
     for (std::string word; !nodes.empty() && file >> word; nodes = nodes.subspan(1)) {
       const std::optional<node::Key> key = node::key_from_hex(word);

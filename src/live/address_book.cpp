@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "live/durable_file.h"
 
 namespace ranpool::live {
@@ -214,6 +215,7 @@ AddressBook read_address_book(const std::filesystem::path& file) {
           "epoch_ns is missing: copy it from another host's folder. A pool that has run without one has 0");
     return book;
   } catch (const YAML::Exception& error) {
+    if (dynamic_cast<const YAML::BadFile*>(&error) != nullptr) throw_if_shortage(file.native());
     throw InputError(fmt::format("{}:{}: {}", file.string(), error.mark.line + 1, error.msg));
   }
 }

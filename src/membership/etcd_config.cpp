@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "base/shortage.h"
 
 namespace ranpool::membership {
 namespace {
@@ -44,8 +45,11 @@ bool is_private(const std::string& endpoint) {
 void read_key(const YAML::Node& key, const YAML::Node& value, const fs::path& folder, EtcdConfig& config) {
   const auto readable_file = [&] {
     const fs::path path = folder / text_of(value);
-    if (!is_regular_file(path) || !std::ifstream(path)) reject(value, "cannot read " + path.string());
-    return path.string();
+    if (is_regular_file(path)) {
+      if (std::ifstream(path)) return path.string();
+      throw_if_shortage(path.native());
+    }
+    reject(value, "cannot read " + path.string());
   };
   const std::string& name = key.Scalar();
   if (name == "endpoints") {
@@ -63,6 +67,7 @@ void read_key(const YAML::Node& key, const YAML::Node& value, const fs::path& fo
     config.user = text_of(value);
   } else if (name == "password_file") {
     std::ifstream file(readable_file());
+    if (!file) throw_if_shortage(value.Scalar());
     std::getline(file, config.password);
     if (config.password.ends_with('\r')) config.password.pop_back();
   } else {
@@ -94,6 +99,7 @@ EtcdConfig read_etcd_config(const fs::path& file) {
     }
     return config;
   } catch (const YAML::Exception& error) {
+    if (dynamic_cast<const YAML::BadFile*>(&error) != nullptr) throw_if_shortage(file.native());
     throw InputError(fmt::format("{}:{}: {}", file.string(), std::max(error.mark.line, 0) + 1, error.msg));
   }
 }

@@ -9,6 +9,7 @@
 #include <iomanip>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "live/ownership.h"
 #include "live/system.h"
 
@@ -35,6 +36,7 @@ std::string lines_before_version(const KeyFile& file) {
 // with a word, so that a release that knows of none refuses it.
 KeyFile KeyFile::read(const fs::path& file) {
   std::ifstream in(file);
+  if (!in) throw_if_shortage(file.native());
   const auto refusal = [&](const char* cause) { return InputError(file.string() + ": " + cause); };
   const char* const damaged = "it is cut short or damaged: copy it again";
   const auto next_word = [&] {

@@ -137,7 +137,7 @@ void KeyWatch::look(live::News& news) {
         news.post({false, fmt::format("{} has taken version {} of its keys", name, source.taken.version)});
       }
       exchange_refusal("");
-    } catch (const InputError& error) {
+    } catch (const std::runtime_error& error) {
       if (exchange_refusal(error.what()) == error.what()) continue;
       news.post({true, fmt::format("{} keeps version {} of its keys, and refuses {}", name,
                                    source.taken.version, source.refusal)});
