@@ -386,9 +386,11 @@ void add_pool_commands(CLI::App& app) {
 
   CLI::App* advance = add_verb(*pool, *options, "advance",
                                "Have nodes follow a store that has gone back to an older map", " 17");
+  // Versions never go back, so a mistyped one must leave room for later changes.
+  constexpr node::MapVersion kMostKnown = 4'000'000'000;
   advance->add_option("VERSION", options->known_version, "The newest that any node has seen")
       ->required()
-      ->check(CLI::Range(node::MapVersion{0}, std::numeric_limits<node::MapVersion>::max() - 1));
+      ->check(CLI::Range(node::MapVersion{0}, kMostKnown));
   add_shared_flag(advance);
   advance->callback([options] { advance_map(*options); });
 }

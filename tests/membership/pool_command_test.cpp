@@ -72,6 +72,7 @@ TEST_F(PoolCommand, AdvancesAMapPastTheVersionThatNodesKnowAndOnlyOnce) {
     EXPECT_EQ(json("pool/pool-map.json")["since"]["server-1"], 8);
   }
   EXPECT_EQ(pool("advance", {"4294967295"}), 2);
+  EXPECT_EQ(pool("advance", {"4294967294"}), 2);
 }
 
 TEST_F(PoolCommand, ChangesARunThroughItsFile) {

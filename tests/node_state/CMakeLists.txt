@@ -1,1 +1,1 @@
-ranpool_test(node_state ONE_THREAD ranpool::node_state)
+ranpool_test(node_state ONE_THREAD ranpool::daemon ranpool::node_state)

@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
+#include <bitset>
 #include <cmath>
 #include <map>
 #include <numeric>
 #include <sstream>
+#include <utility>
 
 #include "base/error.h"
 #include "config/caseless.h"
@@ -111,6 +113,7 @@ class HourlyCsv {
       const std::array row = {utilisation(Column::kUplink), utilisation(Column::kDownlink)};
       take_site(*hour);
       refuse_unread_cell();
+      note_cell(*hour);
       for (const CarrierId id : carriers()) {
         std::optional<Hours>& hours = loads.carriers[id];
         if (!hours) hours = unread;
@@ -118,6 +121,7 @@ class HourlyCsv {
         known = {std::max(known[0], row[0]), std::max(known[1], row[1])};
       }
     }
+    refuse_merged_cells();
     int count = 0;
     for (CarrierId id = 0; id < loads.carriers.size(); ++id) {
       const std::optional<Hours>& hours = loads.carriers[id];
@@ -178,6 +182,28 @@ class HourlyCsv {
                         "row is for a whole site",
                         text::quote(carrier.name), text::quote(heading)));
       }
+    }
+  }
+
+  void note_cell(int hour) {
+    const std::optional<CarrierId> above = std::exchange(last_named_, std::nullopt);
+    if (!cell_label().empty()) {
+      last_named_ = carriers().front();
+      named_[*last_named_].hours.set(hour);
+    } else if (above && scenario_.settings.site_of_carrier(*above) == site_ && carriers().size() > 1) {
+      named_[*above].is_above_a_blank = true;
+    }
+  }
+
+  /// A name that is merged over its hours leaves rows that look like the whole site's.
+  void refuse_merged_cells() const {
+    for (const auto& [id, named] : named_) {
+      if (named.hours.all() || !named.is_above_a_blank) continue;
+      throw InputError(fmt::format(
+          "{}: the rows without a cell under cell {} of {} may be that cell's or the whole site's: name "
+          "each row's cell, or put the site's rows first",
+          name_, text::quote(scenario_.cell_name(id)),
+          text::quote(scenario_.site_name(scenario_.settings.site_of_carrier(id)))));
     }
   }
 
@@ -254,6 +280,11 @@ class HourlyCsv {
     return ids;
   }
 
+  struct NamedCell {
+    std::bitset<std::tuple_size_v<Hours>> hours;
+    bool is_above_a_blank = false;
+  };
+
   const Scenario& scenario_;
   std::string name_;
   std::istringstream in_;
@@ -263,6 +294,8 @@ class HourlyCsv {
   Roll sites_;
   std::vector<Roll> cells_;  ///< by site
   int site_ = -1;            ///< of the row
+  std::map<CarrierId, NamedCell> named_;
+  std::optional<CarrierId> last_named_;
   Label last_site_;
   Label last_cell_;
   int last_hour_ = 0;
