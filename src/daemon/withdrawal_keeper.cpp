@@ -1,5 +1,7 @@
 #include "daemon/withdrawal_keeper.h"
 
+#include "history/syncer.h"
+
 namespace ranpool::daemon {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr Millis kBetweenFirstTries(100);
 /// `all` includes what is `stored`.
 void add_to(MapStore& store, const MapStore::Stored& stored, const std::string& all,
             const std::stop_token& stop) try {
+  const history::StoppableSyncs syncs(stop);
   if (all != stored.text.value_or("")) store.replace(stored, all, stop);
 } catch (const std::exception&) {
   // The next look tries again.

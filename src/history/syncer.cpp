@@ -22,7 +22,7 @@ struct Syncer::Desk {
       changed.wait(lock, [&] { return is_busy() || is_closed; });
       if (!is_busy()) return;
       lock.unlock();
-      const int result = fdatasync(descriptor) == 0 ? 0 : errno;
+      const int result = call(descriptor) == 0 ? 0 : errno;
       close(descriptor);
       lock.lock();
       error = result;
@@ -35,6 +35,7 @@ struct Syncer::Desk {
   std::mutex mutex;
   std::condition_variable changed;
   int descriptor = -1;  ///< the worker's own, since the caller may close its file and go
+  Call call = nullptr;
   int error = 0;
   bool is_closed = false;
 };
@@ -43,7 +44,8 @@ Syncer::Use::Use(Syncer& syncer) { of_this_thread = &syncer; }
 
 Syncer::Use::~Use() { of_this_thread = nullptr; }
 
-Syncer::Syncer(const SyncPatience& patience) : patience_(patience), desk_(std::make_shared<Desk>()) {}
+Syncer::Syncer(const SyncPatience& patience, Left left)
+    : patience_(patience), left_(left), desk_(std::make_shared<Desk>()) {}
 
 Syncer::~Syncer() {
   if (!worker_.joinable()) return;
@@ -55,19 +57,25 @@ Syncer::~Syncer() {
   is_busy ? worker_.detach() : worker_.join();
 }
 
-int Syncer::sync(int descriptor) {
-  return of_this_thread != nullptr ? of_this_thread->hand_over(descriptor) : fdatasync(descriptor);
+int Syncer::sync(int descriptor, Call call) {
+  return of_this_thread != nullptr ? of_this_thread->hand_over(descriptor, call) : call(descriptor);
 }
 
-int Syncer::hand_over(int descriptor) {
-  if (patience_.is_over()) return 0;
+int Syncer::leave() const {
+  errno = ECANCELED;
+  return left_ == Left::kPasses ? 0 : -1;
+}
+
+int Syncer::hand_over(int descriptor, Call call) {
+  if (patience_.is_over()) return leave();
   if (!worker_.joinable()) worker_ = std::thread(&Desk::work, desk_);
   std::unique_lock lock(desk_->mutex);
+  desk_->call = call;
   desk_->descriptor = fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
   if (!desk_->is_busy()) return -1;
   desk_->changed.notify_all();
   while (!desk_->changed.wait_for(lock, kLook, [&] { return !desk_->is_busy(); })) {
-    if (patience_.is_over()) return 0;
+    if (patience_.is_over()) return leave();
   }
   errno = desk_->error;
   return desk_->error == 0 ? 0 : -1;

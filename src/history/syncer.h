@@ -1,7 +1,10 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <thread>
 
@@ -22,9 +25,13 @@ class SyncPatience {
   std::atomic<Clock::time_point> end_ = Clock::time_point::max();
 };
 
-/// Syncs on a thread that can be left behind. Only for files on whose sync no promise rests.
+/// Syncs on a thread that can be left behind.
 class Syncer {
  public:
+  using Call = int (*)(int descriptor);
+  /// What a sync that was left behind does. It may pass only if no promise rests on it.
+  enum class Left : std::uint8_t { kPasses, kFails };
+
   /// While it lives, `File::sync` on the thread that made it goes through that Syncer.
   class Use {
    public:
@@ -35,22 +42,36 @@ class Syncer {
   };
 
   /// `patience` outlives it.
-  explicit Syncer(const SyncPatience& patience);
+  explicit Syncer(const SyncPatience& patience, Left left = Left::kPasses);
   Syncer(const Syncer&) = delete;
   Syncer& operator=(const Syncer&) = delete;
   ~Syncer();
 
-  /// As fdatasync, by the Syncer that the calling thread uses, if any.
-  static int sync(int descriptor);
+  /// As `call`, by the Syncer that the calling thread uses, if any.
+  static int sync(int descriptor, Call call = fdatasync);
 
  private:
   struct Desk;
 
-  int hand_over(int descriptor);
+  int hand_over(int descriptor, Call call);
+  int leave() const;
 
   const SyncPatience& patience_;
+  Left left_;
   std::shared_ptr<Desk> desk_;
   std::thread worker_;
+};
+
+/// While it lives, a sync on the thread that made it fails if it would hold up `stop`.
+class StoppableSyncs {
+ public:
+  explicit StoppableSyncs(const std::stop_token& stop) : on_stop_(stop, [this] { patience_.note_stop(); }) {}
+
+ private:
+  SyncPatience patience_;
+  std::stop_callback<std::function<void()>> on_stop_;
+  Syncer syncer_{patience_, Syncer::Left::kFails};
+  Syncer::Use use_{syncer_};
 };
 
 }  // namespace ranpool::history

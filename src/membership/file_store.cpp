@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "history/syncer.h"
 #include "live/durable_file.h"
 #include "live/system.h"
 #include "membership/document.h"
@@ -43,7 +44,7 @@ void write_whole(const live::Descriptor& file, std::string_view text, const std:
         live::checked(static_cast<int>(::write(file.number(), left.data(), left.size())), failure));
   }
   live::checked(ftruncate(file.number(), std::ssize(text)), failure);
-  live::checked(fsync(file.number()), failure);
+  live::checked(history::Syncer::sync(file.number(), fsync), failure);
 }
 
 }  // namespace

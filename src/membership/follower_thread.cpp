@@ -1,5 +1,6 @@
 #include "membership/follower_thread.h"
 
+#include "history/syncer.h"
 #include "live/system.h"
 
 namespace ranpool::membership {
@@ -53,6 +54,7 @@ void FollowerThread::watch() {
 }
 
 std::optional<MapStore::Stored> FollowerThread::look(const std::stop_token& stop) {
+  const history::StoppableSyncs syncs(stop);
   std::optional<MapStore::Stored> known = follower_.look(stop);
   seconds_in_look_ = 0;
   return known;

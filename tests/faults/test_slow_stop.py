@@ -50,12 +50,27 @@ class SlowStop(FaultTest):
     def test_server_stops_while_no_file_syncs_and_its_spool_is_written(self) -> None:
         pool = self.serving(Pool(servers=2))
         server = pool.servers[0]
-        # H1710: a sync that hangs just after the start can hold up the stop.
-        pool.allow(0.5)
         # Longer than the test's patience.
         server.host.fail_disk(str(server.folder), sync_s=100)
         pool.power_off(pool.upper)
         pool.until("a write hangs", lambda: server.metric("spool_overdue_seconds_total"))
+        server.may_exit = True
+        server.send(signal.SIGTERM)
+        pool.expect("it stops", lambda: server.status is not None)
+        self.assertEqual(server.reap(), 0)
+        server.host.fail_disk()
+        pool.start()
+        pool.expect_service()
+        pool.judge()
+
+    def test_server_stops_while_the_entry_of_its_start_does_not_sync(self) -> None:
+        pool = self.use(Pool())
+        server = pool.servers[0]
+        # Longer than the test's patience.
+        server.host.fail_disk("pool-turns", sync_s=100)
+        pool.start()
+        pool.serve()
+        pool.allow(0.3)
         server.may_exit = True
         server.send(signal.SIGTERM)
         pool.expect("it stops", lambda: server.status is not None)
