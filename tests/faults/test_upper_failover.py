@@ -5,7 +5,7 @@ How long that takes is printed here, and asserted in tests/sim/failover_of_upper
 
 from itertools import pairwise
 
-from harness import FaultTest, Node, Pool, now, ranpool
+from harness import FaultTest, Node, Pool, now, open_bug, ranpool
 from harness.system import ROOT
 from harness.tools import read_json
 
@@ -312,4 +312,31 @@ class UpperFailover(FaultTest):
         expect_served_by(pool, pool.uppers[1], pool.site)
         heal()
         expect_served_by(pool, pool.upper, pool.site)
+        pool.judge()
+
+    @open_bug("H1900")
+    def test_draining_upper_keeps_a_site_that_its_heir_cannot_reach(self) -> None:
+        pool = self.start(sharing())
+        leaving, heir = pool.uppers
+        heal = pool.cut([heir], [pool.site])
+        pool.allow(0.4)  # The site's last answer to the heir counts for 0.25 s.
+        pool.command("drain", leaving)
+        pool.until_map_is_read(leaving, heir)
+        has_left = pool.allow(0.8, lambda: leaving.metric("out_of_service"))
+        self.assertFalse(has_left, "the only node that reaches the site may be stopped")
+        expect_served_by(pool, leaving, pool.site)
+        heal()
+        pool.drain(leaving)
+        expect_served_by(pool, heir, pool.site)
+        pool.judge()
+
+    def test_upper_drains_while_its_site_is_down(self) -> None:
+        pool = self.start(sharing())
+        leaving, heir = pool.uppers
+        pool.kill(pool.site)
+        pool.allow(0.4)
+        pool.command("drain", leaving)
+        pool.expect("the drain ends", lambda: leaving.metric("out_of_service"))
+        pool.start(pool.site)
+        expect_served_by(pool, heir, pool.site)
         pool.judge()
