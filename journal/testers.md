@@ -16,6 +16,9 @@ Each tester was a model that had written none of the code. It had the brief, the
 | 61ef0cfb | The fixes of the core | 15 sequences, 10 load runs and 17 directed plays | 1 wrong answer, 1 outage and 2 false pages, all caused by fixes |
 | 61ef0cfb | The fixes of DUs, keys and the receiver | Directed plays, upgrades, and 240,000 decodings | 1 wrong answer and 1 hole, both of one fix |
 | 66288b8d | The clients' record | 60 runs in 24 mixes with 294,811 ACKs, of which 53 were clean | 1 untrue exit status. The other seven runs are below |
+| c8eddc58 | The clients' record | 19 runs. Four had a stricter checker, which found the site and both holders destroyed, and a page, for each of 106 lost blocks | 1 outage |
+| c8eddc58 | The operator's tools | 6 sequences with upgrades, 11 directed plays and 9 files | 2 wrong answers, 1 bad input and 1 wait |
+| c8eddc58 | Clients | It only read the code | None |
 
 ## Searches
 
@@ -47,6 +50,7 @@ None of these showed a lost block, but for the last item. They have no bug file.
 - At a load of over 100, four tests failed once and passed later: `servers_restart_in_turn_with_many_blocks_of_an_absent_site`, `crashes_in_turn_leave_no_doubt_with_shared_storage`, `site_whose_host_is_behind_leaves_a_wrong_raw_clock`, and a play in which a deaf site holds up a drain.
 - Three of 25,926 right blocks with a CRC of zeros did not pass in four redundancy versions. Their limited buffers were only 40 bytes larger than they were.
 - On 66288b8d, the checker excused 52 lost blocks, since their site had rebooted and two domains had been harmed within a second. That is looser than the promise, and nobody audited them.
+- On c8eddc58, a page stood with no loss in four load runs. Once, after a blackout, a page awaited two servers that had been drained and removed.
 
 ## Flaky tests
 

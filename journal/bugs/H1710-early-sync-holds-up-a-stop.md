@@ -1,13 +1,15 @@
-# H1710: a sync that hangs just after a server's start holds up its stop
+# H1710: a sync just after the start holds up a server's stop
 
-**Status:** open
+**Status:** mended
 
-**Found by** a run of all tests.
+**Found by** the full test run on 66288b8d. A model traced it.
 
-**How it showed.** `faults.server_stops_while_no_file_syncs_and_its_spool_is_written` failed seven times of seven. The server logged that it had stopped, and did not exit. With its disk failed half a second later, in air time, it passed six times of six.
+**How it showed.** A server whose disk hung in a sync did not end on SIGTERM.
 
-**Cause.** Not traced. It passed on ef9cd574, so a7ab820f is suspected: the thread that enters a server's start in the store may now be in a sync at that moment.
+**Cause.** A stop joins the follower's thread, which hung in the file store's `fsync` as it entered the server's start.
 
-**Fix.** None, for lack of time.
+**Fix.** The syncs of the follower and of the withdrawal keeper fail 100 ms after a stop. An unfinished one never counts as done. By reading, `try_to_sync` in `ops/key_watch.cpp` can still hold up a stop during a change of keys. Nobody has tried that.
 
-**Test.** That test now waits half a second, which loosens it. The wait must go with the fix. None is marked, since a slow start would hide the bug.
+**Test.** `faults.server_stops_while_the_entry_of_its_start_does_not_sync`. The test that first showed it had been given a wait of 0.5 s, which is gone again.
+
+**Cost.** One short-lived thread for each look at the store that syncs.

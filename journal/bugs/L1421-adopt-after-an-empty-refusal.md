@@ -17,3 +17,5 @@
 **Cost.** Storage that is emptied once more between the refusal and the start takes a second `adopt`.
 
 **A second model's verdict: the proof holds only for today's commands.** The two histories are alike, but the operator knows which is meant, and the proof names the flag that would ask. That would change a step of 0.7.0's manual. So this is a choice, and a fix is left to try.
+
+**Also tried.** A flag, `adopt --empty`, without which only a backup is admitted. The marked test passed once with it. It was left out, since it breaks the plain `adopt` of 0.7.0's manual and the other tests had not been run with it.
