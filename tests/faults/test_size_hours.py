@@ -44,5 +44,8 @@ class SizeHours(FaultTest):
         self.assertIn("if it is a total", load_of(WITH_IDS, "site", "A", "B", ""))
 
     def test_hours_with_merged_cells(self) -> None:
-        self.assertIn("that cell's or the whole site's", load_of(NUMBERED, "site,cell", "A,", under_header="A,1,0,60%,1%\n"))
+        self.assertIn(
+            "that cell's or the whole site's",
+            load_of(NUMBERED, "site,cell", "A,", under_header="A,1,0,60%,1%\n"),
+        )
         self.assertNotIn("the whole site's", load_of(NUMBERED, "site,cell", "A,1", "A,"))

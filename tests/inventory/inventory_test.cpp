@@ -353,7 +353,8 @@ TEST_F(Cells, TotalsAreNoSitesAndNoSiteIsDroppedOrMerged) {
   EXPECT_THAT(sites_of("site,prbs\nA,51\nA Total,51\nGrand Total,102\n"), ElementsAre("A:1"));
   EXPECT_THAT(sites_of("site,site_id,prbs\nTotal Garage,7,51\n"), ElementsAre("Total Garage:1"));
   EXPECT_THAT(sites_of("site,prbs\n#12,51\n#mill,51\n#note\n# Old,51\n"), ElementsAre("#12:1", "#mill:1"));
-  EXPECT_THAT(error_of("site,prbs,note\nA,51,\n#12,51,\"roof\n#2 mast\"\n"), HasSubstr(":3: the line begins with #"));
+  EXPECT_THAT(error_of("site,prbs,cell\nA,51,N\n#12,51,\"roof\n#2 mast\"\n"),
+              HasSubstr(":3: the line begins with #"));
   EXPECT_THAT(sites_of("site,prbs\nA,51\n# see,\"Mill\n"), ElementsAre("A:1"));
   EXPECT_THAT(sites_of("Site ID,Site Name,prbs\n1,Church,51\n2,Church,51\n,,51\n3,Mill,51\n"),
               ElementsAre("Church (1):1", "Church (2):2", "Mill:1"));

@@ -447,7 +447,8 @@ TEST_F(RuntimeTest, ANodeThatIsNeverDoneDoesNotStarveItsNeighbour) {
 }
 
 TEST_F(RuntimeTest, AfterAStallDatagramsComeBeforeTheTimerAndTheDelayIsRecorded) {
-  // The kernel starts stamping packets a while after the first socket asks for it, and stops when the last closes.
+  // The kernel starts stamping packets a while after the first socket asks for it, and stops when the last
+  // closes.
   test::Listener listener;
   ASSERT_TRUE(eventually([&] {
     const sockaddr_in own = listener.socket.address().native();
