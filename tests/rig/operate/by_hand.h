@@ -21,6 +21,9 @@ class ByHandTest : public OperatorTest {
                    path("pool"),
                    "--set",
                    kTimeScale,
+                   // A node keeps no history unless the disk has room for all of its host's spools.
+                   "--set",
+                   "spool.mb=64",
                    "--servers",
                    "localhost",
                    "--sites",
