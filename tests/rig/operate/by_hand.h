@@ -14,25 +14,10 @@ class ByHandTest : public OperatorTest {
   void configure(const Words& more = {}, int sites = 2) {
     ASSERT_EQ(run({"ranpool", "keygen", "--out", path("keys"), "--sites", std::to_string(sites)}), 0)
         << text();
-    Words words = {"ranpool",
-                   "configure",
-                   scenario,
-                   "--out",
-                   path("pool"),
-                   "--set",
-                   kTimeScale,
+    Words words = {"ranpool", "configure", scenario, "--out", path("pool"), "--set", kTimeScale,
                    // A node keeps no history unless the disk has room for all of its host's spools.
-                   "--set",
-                   "spool.mb=64",
-                   "--servers",
-                   "localhost",
-                   "--sites",
-                   "localhost,localhost",
-                   "--uppers",
-                   "localhost",
-                   "--no-switch",
-                   "--start-in",
-                   std::to_string(start_in_s)};
+                   "--set", "spool.mb=64", "--servers", "localhost", "--sites", "localhost,localhost",
+                   "--uppers", "localhost", "--no-switch", "--start-in", std::to_string(start_in_s)};
     words.insert(words.end(), more.begin(), more.end());
     ASSERT_EQ(run(words), 0) << text();
     book = live::read_address_book(path("pool/network.yaml"));
