@@ -13,3 +13,5 @@
 **Test.** That test, with its folder on a file system of 4.6 GB. Before the fix, server-3's history was missing. After it, the test passed.
 
 **Cost.** None.
+
+**A second model's verdict: as strict.** Only the spools' bound changed, and none of those tests fills a spool. It broke `operate.Guards.AHistoryLeavesTheSpoolsTheirRoom`, which looked for the old bound in order to raise it. That test now raises the new one to the same size.

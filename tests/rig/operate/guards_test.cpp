@@ -176,7 +176,7 @@ TEST_F(Guards, AHistoryLeavesTheSpoolsTheirRoom) {
   // Three of the largest spools, unless the disk has room even for those.
   if (fs::space(folder.path()).available > std::uintmax_t{192} << 30) GTEST_SKIP() << "the disk is too empty";
   configure();
-  replace_in("pool/scenario.yaml", "mb: 1024", "mb: 65536");
+  replace_in("pool/scenario.yaml", "  mb: 64", "  mb: 65536");
   start(kSite);
   wait_for_log(kSite, "kept for this host's spools");
   stop_all();
