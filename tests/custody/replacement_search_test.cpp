@@ -7,7 +7,6 @@
 namespace ranpool::custody {
 namespace {
 
-/// Two runs may give one number to two blocks.
 using Number = std::pair<RunId, Seq>;
 
 class ReplacementSearch : public WholePool, public testing::WithParamInterface<int> {
@@ -34,8 +33,8 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
       stage.run_for(millis(5));
       for (const auto& [block, outcome] : std::exchange(present.ended, {})) {
         if (outcome.end != history::End::kAcked) continue;
-        EXPECT_TRUE(acked_.insert({runs_.at(block.pusch.slot), block.seq}).second)
-            << "acknowledged twice: " << block.seq;
+        EXPECT_TRUE(numbers_.insert(block.seq).second) << "acknowledged twice: " << block.seq;
+        acked_.insert({runs_.at(block.pusch.slot), block.seq});
       }
       for (const NodeId node : {kSite, kUpper, NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {
         if (stage.counter(node, Counter::replaced) == 0) continue;
@@ -93,6 +92,7 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
   std::set<NodeId> away_;
   NodeId cut_off_;
   std::map<Slot, RunId> runs_;
+  std::set<Seq> numbers_;
   std::set<Number> acked_;
   std::int64_t alarms_ = 0;
 };
@@ -107,8 +107,6 @@ TEST_P(ReplacementSearch, LosesNothingInSilenceAndServesOn) {
   play_for(50);
   EXPECT_GT(acked_.size(), before.size());
 
-  stage.run_for(millis(1100));
-
   std::set<Seq> numbers;
   std::set<Number> got;
   for (const upper::Block& block : application.received) {
@@ -121,9 +119,7 @@ TEST_P(ReplacementSearch, LosesNothingInSilenceAndServesOn) {
     const auto covers = [seq = seq](const Gap& gap) {
       return gap.user == kUser && gap.seq <= seq && seq < gap.next;
     };
-    EXPECT_TRUE(std::ranges::any_of(application.gaps, covers) ||
-                std::ranges::count(application.ends, End{kUser, generation_of(seq), false}) > 0)
-        << "lost in silence: " << seq;
+    EXPECT_TRUE(std::ranges::any_of(application.gaps, covers)) << "lost in silence: " << seq;
     EXPECT_GT(alarms_ + alarms_of_this_life(), 0);
   }
 }
