@@ -13,3 +13,5 @@
 **Test.** That test. With 4 ms more between the petitions, on quiet CPUs, the old one did not get past that step in 10 s, six times of six, and the new one passed six times of six. With 18 plays on 8 CPUs, the same gap showed nothing.
 
 **Cost.** None.
+
+**A second model's verdict, by reading: stricter.** Each server still gets the same two censuses and petitions, and all later steps and limits are unchanged. The petition that must be refused now comes once and is known to have been read. Before, it came in each round and could be overwritten unread.

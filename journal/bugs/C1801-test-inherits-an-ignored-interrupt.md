@@ -13,3 +13,5 @@
 **Test.** That test, in a background job.
 
 **Cost.** None.
+
+**A second model's verdict, by reading: as strict.** No assertion, load or limit changed. The child gets the default action for SIGINT, as it always did in the foreground.

@@ -10,6 +10,8 @@
 
 **Fix.** One way to get no stamp is closed. The kernel turns stamps on and off a while after the first socket asks and the last one closes. The test closed the socket with which it had waited for them before it opened the next, and now keeps it open. It is not known that this was the cause.
 
-**Test.** None is marked, since no trigger is known.
+**Test.** None is marked, since no trigger is known. The kernel's stamps and the clock belong to the whole host, so a test can only fake their failure, and that would show a guess.
 
 **Tried.** The test then passed 300 times in a row, in one process, and 188 times on a host where no pool kept the stamps on.
+
+**A second model's verdict on the changed test, by reading: as strict.** Only the probe's socket lives longer. The stall of 5 ms and the demand for 4 ms are the same. Stamps are on for the whole host while any socket asks, so with that socket open the kernel would also stamp for a runtime that asked too late. A runtime that never asked still gets no stamp, and fails.

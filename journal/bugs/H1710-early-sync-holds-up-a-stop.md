@@ -10,6 +10,6 @@
 
 **Fix.** The syncs of the follower and of the withdrawal keeper fail 100 ms after a stop. An unfinished one never counts as done. By reading, `try_to_sync` in `ops/key_watch.cpp` can still hold up a stop during a change of keys. Nobody has tried that.
 
-**Test.** `faults.server_stops_while_the_entry_of_its_start_does_not_sync`. The test that first showed it had been given a wait of 0.5 s, which is gone again.
+**Test.** `faults.server_stops_while_the_entry_of_its_start_does_not_sync`. With the follower's part of the fix undone, it failed, since the server did not stop in 60 s. The test that first showed it had been given a wait of 0.5 s, which is gone again.
 
 **Cost.** One short-lived thread for each look at the store that syncs.

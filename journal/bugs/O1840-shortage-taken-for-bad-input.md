@@ -10,6 +10,6 @@
 
 **Fix.** On `EMFILE`, `ENFILE` or `ENOMEM` they name that cause, and the status is 3. Other errors of the disk, and the rig's own readers, are as before.
 
-**Test.** `node_state.Shortage.AFileThatGetsNoDescriptorIsNotWrongInput`. It is skipped under the sanitizers.
+**Test.** `node_state.Shortage.AFileThatGetsNoDescriptorIsNotWrongInput`. With the fix undone, it failed for each of its five readers. It is skipped under the sanitizers.
 
 **Cost.** None.

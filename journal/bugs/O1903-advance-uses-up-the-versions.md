@@ -10,6 +10,6 @@
 
 **Fix.** It ends at 4,000,000,000. A bound that is relative to the store would not do, since an emptied store may be any distance behind the nodes.
 
-**Test.** The refusals in `tests/membership/pool_command_test.cpp`.
+**Test.** `membership.PoolCommand.AdvancesAMapPastTheVersionThatNodesKnowAndOnlyOnce`. With the fix undone, it failed, since `advance 4294967294` exited with 0.
 
 **Cost.** None. A map that was advanced to the bound can be changed, but not advanced again.

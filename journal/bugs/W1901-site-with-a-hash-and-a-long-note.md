@@ -10,6 +10,6 @@
 
 **Fix.** Such a line may be either, so it is refused. With a space after the `#` it is still a comment.
 
-**Test.** `inventory.Cells.TotalsAreNoSitesAndNoSiteIsDroppedOrMerged`.
+**Test.** `inventory.Cells.TotalsAreNoSitesAndNoSiteIsDroppedOrMerged`. With the fix undone, it failed, since the sheet was accepted with one of its two sites.
 
 **Cost.** A comment with no space after its `#`, in which a value opens a quote and leaves it open, is refused.

@@ -10,6 +10,6 @@
 
 **Fix.** The table is refused if a cell lacks rows of its own for some hours, and one of its rows is followed by a row of its site without a cell.
 
-**Test.** `faults.hours_with_merged_cells`.
+**Test.** `faults.hours_with_merged_cells`. With the fix undone, it failed, since the table was accepted and the cell's 60% counted for the whole site.
 
 **Cost.** A table that raises a few hours of one cell must put those rows after the site's.
