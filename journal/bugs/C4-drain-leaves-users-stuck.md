@@ -21,6 +21,6 @@ So with small packets a very slow spell can hold a wide block for about 0.3 s, w
 
 **Fix.** Those of [C3](C3-stall-spoils-a-run.md) and H9. CI also plays the true-time cases with nothing beside them.
 
-**Test.** `server.InParts.ProgressOutlivesAJobThatIsDropped` and `server.SlowSpell.AnIdlePoolSoonDecodesAWideBlockAgain`. None shows the failure itself.
+**Test.** `server.InParts.ProgressOutlivesAJobThatIsDropped` and `server.SlowSpell.AnIdlePoolSoonDecodesAWideBlockAgain`. None is marked. The failure came once, from the noise of a real host, and neither replays nor slow spells on the test stage have brought it back.
 
 **Cost.** None of its own.

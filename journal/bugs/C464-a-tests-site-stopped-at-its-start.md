@@ -10,6 +10,6 @@
 
 **Fix.** None.
 
-**Test.** None is marked, since no trigger is known. Every fault test fails if a node ends by itself.
+**Test.** None is marked, since no trigger is known. A test that sent the signal itself would show a site that rightly stops. Every fault test fails if a node ends by itself.
 
 **Tried.** The same pool was started 200 times, five at a time, and served each time.

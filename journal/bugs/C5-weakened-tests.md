@@ -2,7 +2,7 @@
 
 **Status:** open
 
-All is mended but the live cases' lateness, which still cannot fail CI, since one stall of a shared host would. `scripts/test release` does fail on it.
+All is mended but the live cases' lateness, which still cannot fail CI, since one stall of a shared host would. `scripts/test release` does fail on it. `faults.case_that_misses_its_limit_of_lateness_fails` is marked: a simulated pool with 6,497 late slots passes a live case's limit of 150.
 
 **Found by** a model that reviewed the tests of 0.3.0.
 

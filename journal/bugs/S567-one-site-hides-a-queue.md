@@ -12,10 +12,10 @@
 
 A server's only site can hide or invent a queue only in its own grants. In a pool of just two sites there is no third witness: the servers get the same datagrams whether one lies or the other's own path is slow.
 
-**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt` and `IsNotHiddenByOneOfAServersTwoSites`.
+**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt` and `IsNotHiddenByOneOfAServersTwoSites`. `IsNotHiddenByOneOfAPoolsTwoSites` is marked. In it, two sites overfill one link, and the honest one has 70 of 100 attempts missed or unanswered beside a liar, and none beside another honest site (simulated).
 
 **Cost.** Four bytes in each report and deal.
 
 **Tried.** The median of the three groups in every slot. Behind a queue plans come in bunches, so many slots had no median, and `sim-server-link-falls-on-time` had 92 late slots where 90 are allowed. With each group's last trip carried on, that passed, and one seed of `sim.LinkFall` still had three further late slots.
 
-**A second model's verdict: the proof for two sites holds only for a server that just listens.** A queue on the shared link shrinks when the quick site is granted less, and a slow path of the other site does not. Such a probe was not tried. No marked test shows this case.
+**A second model's verdict: the proof for two sites holds only for a server that just listens.** A queue on the shared link shrinks when the quick site is granted less, and a slow path of the other site does not. Such a probe was not tried. The marked test's queue follows the grants, so such a probe could pass it.

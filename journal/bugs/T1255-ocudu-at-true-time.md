@@ -10,6 +10,6 @@
 
 **Fix.** None. The connector replaces only parts of OCUDU's PHY, and has no hook in its scheduler.
 
-**Test.** None is marked, since the tests do not build OCUDU.
+**Test.** None is marked. Both faults are in a running gNB, and the tests do not build OCUDU.
 
 **Tried.** Polling did not help. A quiet host and a real radio were not tried.
