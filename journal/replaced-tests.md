@@ -425,6 +425,20 @@ None of the old tests was wrong. Each change follows a cost that the changelog r
 | `site_pauses_long_after_two_servers_died` | **It lost its mark, and now watches for 1.6 s in place of 2.5.** That still exceeds the second after which a doubt pages |
 | Three tests of the page for a site's pause | They went with that fix, which was undone. One stays, marked as L842, and two are deleted |
 
-## Two changes that no second model has checked
+## Two changes to the simulator's tests
 
 Under ThreadSanitizer on an overloaded machine, T4's marked test reached CTest's limit of 600 s, and another test of the simulator took 596 s. The first now searches its 200 seeds from 52, which shows the bug. The suite's limit, which only guards against a hang, is now that of the search's suite. No assertion changed.
+
+A second model read both. The first still needs one of 200 seeds to show the bug, but a fix must now pass seeds 52 to 251, and not 1 to 200. The second judges nothing of the pool.
+
+## Four loosened tests, made strict again
+
+A model that had loosened none of them restored each one's demands, and ran it on dcb76a93. All but the last row are simulated.
+
+| test | with its old demands | now |
+| --- | --- | --- |
+| `server.TwoStandbys` | With three wide sites, 26 of 120 blocks are refused. The standby with more time is still preferred | The old test is back beside the lighter one. Its demand for no refusal is marked as [T2400](bugs/T2400-refusals-beside-idle-cores.md) |
+| `sim-loss-given-up-by-a-later-run` | 5 blocks come in doubt, where none may | It has that demand, marked as [W2401](bugs/W2401-given-up-block-comes-in-doubt.md). It also plays two more seeds, so that a change of timing does not hide the bug |
+| `custody.ReplacementSearch` | It passes on 600 seeds | Strict again: no number is acknowledged twice, each lost block has a gap, and the page gets no extra time |
+| `custody.Replacement.*` | All four old tests fail, since the stage's servers have no store, and fencing now rests on it | They are `custody.Fencing.*`, whose servers follow a store, and pass. Three things differ. The old users get 150 ms to end, not 40, since the manual has the upper node wait 100 ms for a silent domain. A replacement is recorded by the store, not by a second domain. The site's stop is left to the fault tests, since the stage has no follower to stop it |
+| `drained_sites_reboot_during_an_upgrade` | With its spools left, it failed in all 19 plays that had a spool, and passed in the 5 that had none | Unchanged, since the old test was wrong. It put 0.6.0's cursors beside spools that name runs, which no release leaves. A real 0.6.0 with freed blocks in its spools was upgraded three times, and no block came again. In CI, `upper.Runs.NoCopyBelowADrainedSitesImportedCursorsComesAgain` has that case |

@@ -1,4 +1,6 @@
 # As sim-loss-given-up-on-a-bad-link, and a site crashes too.
+# open bug: W2401
+# seeds: 26042 to 26044
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.delivered == uplink.acked
 # expect: uplink.lost == 0 and counters.lost_blocks == 0 and users.unsettled == 0
@@ -7,6 +9,7 @@
 # expect: counters.gaps == 0 and counters.delivered_in_doubt == 0
 # A give-up frees only its own run's copies, so one from before the site's crash comes late.
 # expect: uplink.in_doubt == counters.recovered_blocks
+# expect: uplink.in_doubt == 0
 seed: 26042
 duration_s: 0.6
 sites: 3

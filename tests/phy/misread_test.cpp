@@ -4,6 +4,7 @@
 
 #include "nr/coding/crc.h"
 #include "support/misread_link.h"
+#include "support/open_bug.h"
 
 namespace ranpool {
 namespace {
@@ -112,6 +113,15 @@ TEST(Misread, ABlockPassesThoughItsCrcAndItsLastCodeBlockAreZeros) {
           << prbs << " PRBs at " << mcs.rate;
     }
   }
+}
+
+TEST(Misread, ALoneCodeBlockWhoseCrcIsZerosPassesInOneVersion) {
+  MisreadLink link(1);
+  const std::vector<MisreadLink::Transmission> sent(4, {pusch_of(10, nr::kMcsTable[4]), {}});
+  const Fate fate = link.send(with_a_crc_of_zeros(link, sent[0].told), sent, 35, false);
+  EXPECT_NE(fate, Fate::kWrong);
+  const test::OpenBug open_bug("H2402");
+  EXPECT_EQ(fate, Fate::kRight);
 }
 
 TEST(Misread, ABlockWithALongerCheckNeedsNoSecondVersion) {

@@ -1,4 +1,7 @@
+#include <set>
+
 #include "server/small_pool.h"
+#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -138,29 +141,50 @@ protocol::Settings two_standbys_each() {
 
 struct TwoStandbys : SmallPool {
   TwoStandbys() : SmallPool(two_standbys_each()) {}
+
+  /// Sites 0 to 3 send a block in each slot. A wide one takes over half of a slot of one server, and sites 0
+  /// and 3 share an owner.
+  void play(const std::set<int>& wide) {
+    const protocol::Placement placement(stage.settings);
+    ASSERT_EQ(placement.pair(0), (protocol::Pair{kOwner, kStandby}));
+    ASSERT_EQ(placement.pair(3), (protocol::Pair{kOwner, kSpare}));
+    ASSERT_EQ(placement.pair(2).owner, kSpare);
+    constexpr Slot kSlots = 40;
+    for (const int site : {0, 1, 2, 3}) {
+      for (Slot slot = 0; slot < kSlots; ++slot)
+        stage.cell(site).add(slot, 8 * site, slot, wide.contains(site) ? 11 : 1);
+    }
+    stage.run_until(stage.settings.deadline_of(kSlots));
+    for (const int site : {0, 1, 2, 3}) ASSERT_EQ(stage.cell(site).ended.size(), kSlots);
+  }
+  /// From slot 10 on.
+  std::ptrdiff_t ended_as(End end) {
+    std::ptrdiff_t count = 0;
+    for (const int site : {0, 1, 2, 3}) {
+      count += std::ranges::count_if(stage.cell(site).ended, [&](const auto& one) {
+        return one.block.pusch.slot >= 10 && one.outcome.end == end && !one.outcome.is_unanswered;
+      });
+    }
+    return count;
+  }
+  std::int64_t shared_by(NodeId server) { return stage.counter(server, Counter::shared_blocks); }
+
+  static constexpr int kJudged = 4 * 30;
 };
 
-// Each wide block takes over half of a slot of one server, and sites 0 and 3 share an owner.
 TEST_F(TwoStandbys, TakeAllThatTheirOwnerHasNoTimeFor) {
-  const protocol::Placement placement(stage.settings);
-  ASSERT_EQ(placement.pair(0), (protocol::Pair{kOwner, kStandby}));
-  ASSERT_EQ(placement.pair(3), (protocol::Pair{kOwner, kSpare}));
-  ASSERT_EQ(placement.pair(2).owner, kSpare);
-  constexpr Slot kSlots = 40;
-  for (const int site : {0, 1, 2, 3}) {
-    for (Slot slot = 0; slot < kSlots; ++slot)
-      stage.cell(site).add(slot, 8 * site, slot, site % 3 == 0 ? 11 : 1);
-  }
-  stage.run_until(stage.settings.deadline_of(kSlots));
-  for (const int site : {0, 1, 2, 3}) {
-    ASSERT_EQ(stage.cell(site).ended.size(), kSlots);
-    for (const auto& [block, outcome] : stage.cell(site).ended) {
-      if (block.pusch.slot < 10) continue;
-      EXPECT_EQ(outcome.end, End::kAcked) << "site " << site << ", slot " << block.pusch.slot;
-    }
-  }
-  EXPECT_GT(stage.counter(kStandby, Counter::shared_blocks) + stage.counter(kSpare, Counter::shared_blocks),
-            0);
+  play({0, 3});
+  EXPECT_EQ(ended_as(End::kAcked), kJudged);
+  EXPECT_GT(shared_by(kStandby) + shared_by(kSpare), 0);
+}
+
+// The standby of site 3 is busy with site 2. The owner would come to site 0 first, and have site 3 left over.
+TEST_F(TwoStandbys, ABusyOwnerOffersToTheOneWithCoresToSpare) {
+  play({0, 2, 3});
+  EXPECT_EQ(ended_as(End::kAcked) + ended_as(End::kRefused), kJudged);
+  EXPECT_GT(shared_by(kStandby), shared_by(kSpare));
+  const test::OpenBug open_bug("T2400");
+  EXPECT_EQ(ended_as(End::kRefused), 0);
 }
 
 protocol::Settings one_core() {
