@@ -33,6 +33,7 @@ struct Options {
   std::int64_t known_version = 0;
   bool force = false;
   bool shared = false;
+  bool empty = false;
   bool json = false;
   ApplyOptions apply;
 };
@@ -355,11 +356,16 @@ void add_pool_commands(CLI::App& app) {
     CLI::App* command = add_verb(*pool, *options, name, what, example);
     command->add_option("NODE", options->nodes,
                         "site-N, or upper-N for all of its sites; by default every site");
-    command->callback([options, give] { give(options->folder, options->nodes); });
+    command->callback([options, give] { give(*options); });
+    return command;
   };
-  add_word(adopt_ledgers, "adopt", "Let an upper node go on from a ledger that is old or empty", " upper-0");
-  add_word(accept_pages, "accept",
-           "Clear the page that a loss cannot be ruled out, or that a ledger went back", " site-17");
+  const auto adopt = [](const Options& given) { adopt_ledgers(given.folder, given.nodes, given.empty); };
+  const auto accept = [](const Options& given) { accept_pages(given.folder, given.nodes); };
+  add_word(adopt, "adopt", "Let an upper node go on from an old ledger, or from an empty one", " upper-0")
+      ->add_flag("--empty", options->empty,
+                 "The storage is gone for good: admit the empty ledger that was refused");
+  add_word(accept, "accept", "Clear the page that a loss cannot be ruled out, or that a ledger went back",
+           " site-17");
 
   CLI::App* apply =
       add_verb(*pool, *options, "apply", "Add servers, sites or upper nodes, or change carriers, under load",

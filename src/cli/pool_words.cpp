@@ -50,7 +50,9 @@ std::set<int> sites_named(const std::vector<std::string>& names, const protocol:
   return sites;
 }
 
-void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::string>& names) {
+void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::string>& names,
+                   bool may_be_empty) {
+  bool was_empty = false;  // any ledger that was refused
   std::random_device random;
   const auto new_id = [&] { return std::uniform_int_distribution<std::uint64_t>(1)(random); };
   give_word(folder, [&](TurnBook& book, const protocol::Settings& settings) {
@@ -58,7 +60,7 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
     const auto is_named = [&](NodeId node) {
       return std::ranges::any_of(names, [&](const std::string& name) { return NodeId::parse(name) == node; });
     };
-    bool has_any = false;
+    bool has_any = was_empty = false;
     for (auto& [site, turn] : book.turns) {
       const bool is_for_any = names.empty() || is_named(NodeId::site(site));
       std::set<int> uppers;
@@ -67,11 +69,28 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
       for (const auto& [upper, ledger] : turn.refused) {
         if (is_named(NodeId::upper(upper)) || (is_for_any && ledger != 0)) uppers.insert(upper);
       }
-      for (const int upper : uppers) turn.adopt(upper, new_id());
+      for (const int upper : uppers) {
+        turn.adopt(upper, new_id());
+        if (turn.adoption.ledgers[upper] != node::Adoption::kAnyLedger) continue;
+        was_empty = true;
+        if (may_be_empty) continue;
+        turn.adoption.ledgers[upper] = node::Adoption::kAnyBackup;
+        turn.adoption.empty_storage.erase(upper);
+      }
       has_any |= !uppers.empty();
     }
     return has_any;
   });
+  if (may_be_empty && !was_empty) {
+    fmt::print(
+        "This covers no empty ledger, since none has been refused. Start the node once, and run the command "
+        "again.\n");
+  }
+  if (was_empty && !may_be_empty) {
+    fmt::print(
+        "This does not cover the empty ledger that was refused. If its storage is gone for good, run the "
+        "command again with --empty.\n");
+  }
 }
 
 void accept_pages(const std::filesystem::path& folder, const std::vector<std::string>& names) {

@@ -238,7 +238,7 @@ std::string NodeProcess::why_replaced() const {
     return fmt::format(
         "the ledger of {0} is stale: another has taken a turn since, or this one was restored. To go on from "
         "it on purpose, make sure that no other {0} runs, run `ranpool pool adopt {1} {0}`, and start it "
-        "again",
+        "again. If it is empty, check its mount, and add --empty only if its storage is gone for good",
         name, options_.folder.string());
   }
   std::string files;

@@ -143,9 +143,10 @@ void TurnTaker::note_empty(node::Turn& turn) {
   if (turn == before || !turn.adoption.ledgers.contains(self)) return;
   context_.host.log(
       true,
-      fmt::format("the ledger of site-{} is empty, and `ranpool pool adopt` was for a backup or for other "
-                  "storage. Mount the storage, or if the ledger is gone for good, run that command again",
-                  ledger_.site()));
+      fmt::format(
+          "the ledger of site-{} is empty, and `ranpool pool adopt` was for a backup or for other "
+          "storage. Mount the storage, or if the ledger is gone for good, run that command with --empty",
+          ledger_.site()));
 }
 
 // The store learns first which ledger it was, so that an `adopt` which follows is about that one.

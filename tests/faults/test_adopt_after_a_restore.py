@@ -1,6 +1,6 @@
 """An `adopt` that is meant for a backup ends its users, and admits no empty ledger."""
 
-from harness import FaultTest, HarnessError, Pool, open_bug
+from harness import FaultTest, HarnessError, Pool
 from harness.pool import REPLACED
 
 
@@ -20,7 +20,6 @@ class AdoptAfterARestore(FaultTest):
     def test_adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before(self) -> None:
         self.restore_and_start_unmounted(was_mounted_at_first=True)
 
-    @open_bug("L1421")
     def test_adopt_for_a_backup_does_not_admit_the_mount_point_that_was_refused(self) -> None:
         self.restore_and_start_unmounted(was_mounted_at_first=False)
 

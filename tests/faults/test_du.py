@@ -188,7 +188,7 @@ class Du(FaultTest):
         pool.expect("it ends", lambda: not pool.site.is_running)
         self.assertEqual(pool.site.reap(), 1)
         self.assertRegex(pool.site.log(), "small_du: upper-0: .*ranpool pool adopt")
-        pool.adopt()
+        pool.adopt(empty=True)
         pool.start(pool.site)
         self.expect_service(pool)
         self.stop_and_judge(pool)

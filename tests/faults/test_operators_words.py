@@ -131,7 +131,9 @@ class Adopt(FaultTest):
         self.assertEqual(standby.metric("sites_held"), 0)
         pool.until("it gives them back", lambda: "upper-1 has no site" in pool.command("status").output)
         self.assertNotIn("upper-1 may go on", pool.command("adopt").output)
-        pool.adopt(standby)
+        self.assertNotIn("upper-1 may go on", pool.command("adopt", "--empty").output)
+        self.assertIn("again with --empty", pool.command("adopt", standby).output)
+        pool.adopt(standby, empty=True)
         pool.expect("it takes them once it is named", lambda: standby.metric("sites_held") == 2)
 
     def test_adopt_admits_an_empty_ledger_only_once_that_was_refused(self) -> None:

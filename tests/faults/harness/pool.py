@@ -275,14 +275,14 @@ class Pool:
         self.until(f"{nodes} are added", lambda: self.command("add", *words, check=False).status == 0)
         self.spares = [spare for spare in self.spares if spare not in nodes]
 
-    def _flag_turns(self, verb: str, nodes: tuple[Node, ...]) -> None:
+    def _flag_turns(self, verb: str, nodes: tuple[Node, ...], *flags: str) -> None:
         # Without etcd, an upper node's store is in its own folder.
         for upper in [None] if self.etcd else {upper.folder: upper for upper in self.uppers}.values():
-            self.command(verb, *nodes, on=upper)
+            self.command(verb, *nodes, *flags, on=upper)
 
-    def adopt(self, *nodes: Node) -> None:
+    def adopt(self, *nodes: Node, empty: bool = False) -> None:
         """Lets these upper nodes or sites, or all, go on from a ledger that is old or empty."""
-        self._flag_turns("adopt", nodes)
+        self._flag_turns("adopt", nodes, *(["--empty"] if empty else []))
 
     def accept(self, *nodes: Node) -> None:
         """Accepts a loss that cannot be ruled out, or a ledger that went back."""
@@ -300,7 +300,8 @@ class Pool:
             return False
         if (status := upper.reap()) != REPLACED:
             raise AssertionError(f"{upper} ended by itself, with status {status}")
-        self.adopt()
+        shown = self.command("status", on=None if self.etcd else upper, check=False).output
+        self.adopt(empty="came with an empty ledger" in shown)
         self.start(upper)
         return True
 
