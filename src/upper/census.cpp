@@ -69,8 +69,10 @@ bool Census::on_holding(const node::Envelope& from, const protocol::Holding& hol
       answers_.freed.push_back(held.block);
       return true;
     }
-    Seq& lowest = answers_.lowest.try_emplace({user, generation_of(seq)}, seq).first->second;
-    lowest = std::min(lowest, seq);
+    // It will be freed and not delivered, so no gap is named up to it.
+    const Seq bound = ledger_.is_unacked(held.block) ? first_seq(generation_of(seq)) : seq;
+    Seq& lowest = answers_.lowest.try_emplace({user, generation_of(seq)}, bound).first->second;
+    lowest = std::min(lowest, bound);
     if (run != ledger_.head().present || run == 0) answers_.holds_earlier_runs[server] = true;
     return true;
   });

@@ -15,7 +15,7 @@ class Census {
  public:
   struct Answers {
     Slot asked = 0;  ///< as Boots::now
-    /// The lowest number that any server holds, by place and generation.
+    /// No server holds a lower number, by place and generation.
     std::map<std::pair<UserId, Generation>, Seq> lowest;
     std::vector<protocol::CopyId> freed;
     /// By server, 0 if it has not answered.

@@ -397,6 +397,12 @@ Ledger::Listing Ledger::listing(const protocol::CopyId& copy) const {
   return best;
 }
 
+bool Ledger::is_unacked(const protocol::CopyId& copy) const {
+  return std::ranges::any_of(place(copy.user).ranges, [&](const Keyed<Span>& kept) {
+    return kept.line.kind == Kind::kUnacked && kept.line.lists(copy.run, copy.seq);
+  });
+}
+
 Calls::Number Ledger::call_of(const protocol::CopyId& copy) const {
   Calls::Number call = 0;
   for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {

@@ -92,6 +92,8 @@ class Ledger {
 
   enum class Listing : std::uint8_t { kAbsent, kUnsynced, kSynced };
   Listing listing(const protocol::CopyId& copy) const;
+  /// Whether a Span::Kind::kUnacked lists it.
+  bool is_unacked(const protocol::CopyId& copy) const;
   /// The call that listed a synced copy, if that was in this life and the copy is the last of its span.
   /// Otherwise 0.
   Calls::Number call_of(const protocol::CopyId& copy) const;

@@ -75,6 +75,7 @@ struct Span {
     kImported,  ///< a cursor of a release before 0.7.0
     kFloor,     ///< spans that end at `next` or below may have been erased. It lists run 0's below `first`
     kForgone,   ///< a server has freed that copy, which the ledger lacks and has paged for. It lists nothing
+    kUnacked,   ///< lists the run's copies beyond its last mark, of a user that others may have served on
   };
   Kind kind = Kind::kTaken;
   UserId user = 0;
@@ -93,10 +94,12 @@ struct Span {
   bool is_run_of_copies() const { return kind == Kind::kTaken || kind == Kind::kVoid; }
   bool has_digest() const { return kind == Kind::kDigest || kind == Kind::kLate; }
   bool lists(RunId of, Seq seq) const {
-    return (is_run_of_copies() || has_digest()) && run == of && has(seq);
+    return (is_run_of_copies() || has_digest() || kind == Kind::kUnacked) && run == of && has(seq);
   }
   bool is_gap() const { return kind == Kind::kGone || kind == Kind::kHole; }
-  bool moves_cursor() const { return kind != Kind::kLate && kind != Kind::kFloor && kind != Kind::kForgone; }
+  bool moves_cursor() const {
+    return kind != Kind::kLate && kind != Kind::kFloor && kind != Kind::kForgone && kind != Kind::kUnacked;
+  }
 };
 
 /// Values that the head gave up when the map's store did not have them, the latest first. A store that has

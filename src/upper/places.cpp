@@ -238,6 +238,7 @@ void Places::on_leave(const protocol::Splice& mark, bool is_last_word, protocol:
   if (stream != nullptr && is_last_word && !stream->has_copies_beside(present(), place(user).claim->begun)) {
     stream->on_leave(present(), seq);
   } else if (stream != nullptr && stream->cursor() >= seq) {
+    stream->drop_unacked(present(), seq);
     vacate(name, seq);
   }
   tidy(name);

@@ -35,7 +35,7 @@ class Places {
 
   // The present run's word.
   void on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox);
-  /// Unless it `is_last_word`, the user ends as an orphan does.
+  /// Unless it `is_last_word`, the user ends as an orphan does, with other runs' copies in doubt.
   void on_leave(const protocol::Splice& mark, bool is_last_word, protocol::RunOutbox& outbox);
   void on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox& outbox);
   void on_old_mark(const protocol::OldMark& mark);

@@ -177,6 +177,18 @@ void Stream::on_leave(RunId run, Seq mark) {
   advance();
 }
 
+void Stream::drop_unacked(RunId run, Seq mark) {
+  // What any mark has passed is kept, whatever is said later.
+  const Seq first = std::max(mark, mark_);
+  handing_.note({Kind::kUnacked, user_, run, origin_.value_or(0), first, last_seq_of(mark)});
+  for (auto next = waiting_.lower_bound(first); next != waiting_.end();) {
+    Waiting& waiting = *next++;
+    if (waiting.copy.id.run != run) continue;
+    handing_.pass(waiting.copy, false);
+    forget(waiting);
+  }
+}
+
 // If the cursor is not there yet, a repeat will find it there.
 void Stream::on_given_up(RunId run, Seq first, Seq next) {
   if (cursor_ < first || cursor_ >= next) return;

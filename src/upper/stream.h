@@ -43,6 +43,8 @@ class Stream {
   void vouch(RunId run, Seq first, Seq next);
   /// The stream ends once it has reached that run's last mark.
   void on_leave(RunId run, Seq mark);
+  /// It has left that run, which had no ACK from `mark` on. Another run may have had some.
+  void drop_unacked(RunId run, Seq mark);
   /// Another run has the user, and may not know that it left.
   void forget_leave() { leave_.reset(); }
   void on_given_up(RunId run, Seq first, Seq next);

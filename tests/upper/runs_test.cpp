@@ -70,8 +70,31 @@ TEST_F(Runs, ARunWithoutTheLastWordStillSpeaksForItsOwnCopiesOfAUserThatLeaves) 
   release(2);
   say(protocol::Leave{kept(1)});
   pass(millis(20));
-  const test::OpenBug open_bug("W1621");
   EXPECT_EQ(stage.application.in_doubt.size(), 1) << "only the first run's";
+  EXPECT_THAT(confirmed_to(0, kSecondRun), testing::Contains(2));
+}
+
+TEST_F(Runs, AnUnacknowledgedCopyOfAUserThatLeftMakesNoGapHoweverLateItIs) {
+  begin(kSecondRun);
+  release(0);
+  say(kept(1));
+  servers[2].census = {{{kSecondRun, kUser, 3}}};
+  say(protocol::Leave{kept(1)});
+  pass(millis(20));
+  restart_upper();
+  begin(kSecondRun);
+  release(3, 2, 1);
+  pass(millis(4));
+  EXPECT_EQ(confirmed_to(2), Seqs{3});
+  servers[2].census = {};
+  say(protocol::Mark{{kUser, first_seq(1)}});
+  pass(millis(300));
+  release(2);
+  pass(millis(4));
+  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_THAT(stage.application.gaps, IsEmpty());
+  EXPECT_THAT(stage.application.in_doubt, IsEmpty());
+  EXPECT_THAT(stage.application.late, IsEmpty());
 }
 
 TEST_F(Runs, AMarkVouchesOnlyForItsOwnRunsCopies) {
