@@ -295,6 +295,23 @@ CLI::App* add_verb(CLI::App& pool, Options& options, const std::string& name, co
   return command;
 }
 
+void add_words(CLI::App& pool, const std::shared_ptr<Options>& options) {
+  const auto add_word = [&](auto give, const char* name, const char* what, const char* example) {
+    CLI::App* command = add_verb(pool, *options, name, what, example);
+    command->add_option("NODE", options->nodes,
+                        "site-N, or upper-N for all of its sites; by default every site");
+    command->callback([options, give] { give(*options); });
+    return command;
+  };
+  const auto adopt = [](const Options& given) { adopt_ledgers(given.folder, given.nodes, given.empty); };
+  const auto accept = [](const Options& given) { accept_pages(given.folder, given.nodes); };
+  add_word(adopt, "adopt", "Let an upper node go on from an old ledger, or from an empty one", " upper-0")
+      ->add_flag("--empty", options->empty,
+                 "The storage is gone for good: admit the empty ledger that was refused");
+  add_word(accept, "accept", "Clear the page that a loss cannot be ruled out, or that a ledger went back",
+           " site-17");
+}
+
 }  // namespace
 
 void add_pool_commands(CLI::App& app) {
@@ -352,20 +369,7 @@ void add_pool_commands(CLI::App& app) {
   add_shared_flag(move);
   move->callback([options] { move_sites(*options); });
 
-  const auto add_word = [&](auto give, const char* name, const char* what, const char* example) {
-    CLI::App* command = add_verb(*pool, *options, name, what, example);
-    command->add_option("NODE", options->nodes,
-                        "site-N, or upper-N for all of its sites; by default every site");
-    command->callback([options, give] { give(*options); });
-    return command;
-  };
-  const auto adopt = [](const Options& given) { adopt_ledgers(given.folder, given.nodes, given.empty); };
-  const auto accept = [](const Options& given) { accept_pages(given.folder, given.nodes); };
-  add_word(adopt, "adopt", "Let an upper node go on from an old ledger, or from an empty one", " upper-0")
-      ->add_flag("--empty", options->empty,
-                 "The storage is gone for good: admit the empty ledger that was refused");
-  add_word(accept, "accept", "Clear the page that a loss cannot be ruled out, or that a ledger went back",
-           " site-17");
+  add_words(*pool, options);
 
   CLI::App* apply =
       add_verb(*pool, *options, "apply", "Add servers, sites or upper nodes, or change carriers, under load",
