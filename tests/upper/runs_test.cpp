@@ -78,6 +78,7 @@ TEST_F(Runs, AnUnacknowledgedCopyOfAUserThatLeftMakesNoGapHoweverLateItIs) {
   begin(kSecondRun);
   release(0);
   say(kept(1));
+  release_of(kFirstRun, 1);
   servers[2].census = {{{kSecondRun, kUser, 3}}};
   say(protocol::Leave{kept(1)});
   pass(millis(20));
@@ -91,9 +92,9 @@ TEST_F(Runs, AnUnacknowledgedCopyOfAUserThatLeftMakesNoGapHoweverLateItIs) {
   pass(millis(300));
   release(2);
   pass(millis(4));
-  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_EQ(ends().size(), 1);
   EXPECT_THAT(stage.application.gaps, IsEmpty());
-  EXPECT_THAT(stage.application.in_doubt, IsEmpty());
+  EXPECT_EQ(stage.application.in_doubt.size(), 1) << "only the first run's";
   EXPECT_THAT(stage.application.late, IsEmpty());
 }
 
