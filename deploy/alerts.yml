@@ -53,7 +53,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} cannot take {{ $value }} sites, since it cannot read their latest ledgers"
-          description: "They have no service if their last upper node is down. Its log has the cause. Give it the storage that the others have. If it has that, and that was restored, run `ranpool pool adopt` for this node."
+          description: "They have no service if their last upper node is down. Its log has the cause. Give it the storage that the others have. If it has that, and that was restored, run `ranpool pool adopt` for this node. Add --empty only if a ledger is gone for good."
       - alert: RanpoolNodeReplaced
         expr: increase(ranpool_replaced_total[5m]) > 0
         labels: {severity: ticket}

@@ -84,7 +84,7 @@ In history A a site returns with its latest state. In B an older copy was put ba
 
 In history A the storage is gone for good. In B it is not mounted.
 
-**Verdict: holds.** The operator's steps have to differ, and one refused start is a small price ([L848](bugs/L848-adopt-before-a-refusal-admits-any-ledger.md)). But a refusal can come in both histories, and a flag would tell those apart. That is open as [L1421](bugs/L1421-adopt-after-an-empty-refusal.md).
+**Verdict: holds.** The operator's steps have to differ, and one refused start is a small price ([L848](bugs/L848-adopt-before-a-refusal-admits-any-ledger.md)). But a refusal can come in both histories, so `adopt --empty` tells those apart ([L1421](bugs/L1421-adopt-after-an-empty-refusal.md)).
 
 ## A block of zeros
 

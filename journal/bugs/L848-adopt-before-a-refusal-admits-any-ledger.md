@@ -16,4 +16,4 @@
 
 **Rejected on paper.** A flag `--empty`. It would also break the usual case, in which the node has been refused before the operator acts.
 
-**What is left.** If the node was refused as empty before the operator restored a backup, that `adopt` covers an empty ledger too, and says so. That is [L1421](L1421-adopt-after-an-empty-refusal.md).
+**What was left.** If the node was refused as empty before the operator restored a backup, that `adopt` covered an empty ledger too. That was mended as [L1421](L1421-adopt-after-an-empty-refusal.md).

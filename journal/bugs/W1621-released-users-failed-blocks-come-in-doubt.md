@@ -1,6 +1,6 @@
 # W1621: a released user's unacknowledged blocks come in doubt, though its site runs
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that checked the clients' record on the real programs.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The earlier run is unsettled, so `SiteLink::has_last_word` is false, and `Places::on_leave` makes the user an orphan. The orphan takes every copy beyond its last mark as in doubt, even those of the run that has said that it had no such ACK.
 
-**Fix.** None has been run. One was drafted too late to be searched, and it changes the ledger's format. A new kind of span would list the leaving run's copies beyond its mark, and move no cursor. The census would have to name no gap before such a copy, and wait until it is freed.
+**Fix.** Before the user becomes an orphan, a span of the new kind `kUnacked` lists the leaving run's copies beyond its last mark. It moves no cursor, so other runs' copies of those numbers still come in doubt. The listed ones are freed like any other. The census names no gap up to one, and the user's end waits until it is freed.
 
-**Test.** `upper.Runs.ARunWithoutTheLastWordStillSpeaksForItsOwnCopiesOfAUserThatLeaves` is marked.
+**Test.** `upper.Runs.ARunWithoutTheLastWordStillSpeaksForItsOwnCopiesOfAUserThatLeaves`, and `upper.Runs.AnUnacknowledgedCopyOfAUserThatLeftMakesNoGapHoweverLateItIs`, which fails without the census's part. On the real programs, the first case gave 2 blocks in doubt before the fix, and none in three plays after it. None of 2,100 fresh simulated schedules failed.
+
+**Cost.** One more entry of the ledger for each such user, of a kind that 0.7.0 does not know.
+
+**Rejected by reading.** The census could treat every listed copy so. But a busy user nearly always has one at a server, and its missing blocks would then never be counted as lost. A `kLate` span for each copy needs no new kind, but its digest would swallow another run's acknowledged copy of the same block.
