@@ -21,3 +21,5 @@
 | The mark alone, which was the first fix | The storage that was refused may be the bare mount point itself |
 | A second plain `adopt` admits the empty ledger. Not built | A script that retries would give that word unawares, and 0.7.0's steps would break all the same |
 | `adopt` looks whether the marked storage is still in place. Not built | It may run on another host, or before the volume is mounted, and only the application knows its storage |
+
+**A second model's verdict on the changed tests: as strict.** They give the flag where they mean an empty ledger, and assert no less. Two unchanged tests had come to ask less, since a plain `adopt` now passes them at once. They are `..._though_one_was_refused_before` and `faults.adopt_admits_an_empty_ledger_only_once_that_was_refused`, and both now give `--empty`.

@@ -36,7 +36,8 @@ class AdoptAfterARestore(FaultTest):
             raise HarnessError(f"{upper} ended with status {status}")
         refused = upper.ledgers.read_bytes()
         upper.ledgers.write_bytes(backup)
-        pool.adopt()
+        # Not even `--empty` covers other storage than was refused.
+        pool.adopt(empty=was_mounted_at_first)
         upper.ledgers.unlink()
         if not was_mounted_at_first:
             upper.ledgers.write_bytes(refused)

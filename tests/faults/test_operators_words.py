@@ -144,7 +144,7 @@ class Adopt(FaultTest):
         self.assertFalse(pool.start_adopting())
         pool.stop(upper)
         upper.ledgers.unlink()
-        pool.adopt(upper)
+        pool.adopt(upper, empty=True)
         expect_refusal(pool, upper)
         self.assertIn("Mount the storage", upper.log())
         shutil.copy("backup", upper.ledgers)
