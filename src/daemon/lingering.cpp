@@ -77,11 +77,7 @@ bool Lingering::has_handed_over() {
 void Lingering::linger(const std::stop_token& ended) {
   bar_sites();
   const live::WallNanos end = live::wall_now() + std::min(timebase_.wall_span(kLongest), kLongestOnTheWall);
-  while (!ended.stop_requested() && live::wall_now() < end && !is_quiet()) {
-    live::sleep_for(kLook);
-    // A pool map that arrives now, such as a restarted site's first, orders the site to serve.
-    bar_sites();
-  }
+  while (!ended.stop_requested() && live::wall_now() < end && !is_quiet()) live::sleep_for(kLook);
 }
 
 void Lingering::bar_sites() {

@@ -25,11 +25,30 @@ TEST(Lingering, AnOrderToServeDoesNotCallOffASitesStop) {
     ASSERT_TRUE(eventually([&] { return duty.is_leaving(); }));
     // As the follower does with the first pool map that it reads.
     duty.set_leaving(false);
-    ASSERT_TRUE(eventually([&] { return duty.is_leaving(); }));
+    ASSERT_TRUE(duty.is_leaving());
     EXPECT_FALSE(lingering.stop());
     duty.report_left(duty.order());
     EXPECT_TRUE(eventually([&] { return lingering.stop().load(); }));
   }
+  EXPECT_FALSE(duty.is_leaving());
+}
+
+TEST(Lingering, ADrainThatIsCalledOffDuringAStopEndsOnlyAfterIt) {
+  node::Duty duty;
+  duty.set_leaving(true);
+  duty.report_left(duty.order());
+  duty.leave_to_stop();
+  EXPECT_TRUE(duty.has_left());
+  duty.set_leaving(false);
+  EXPECT_TRUE(duty.is_leaving());
+  duty.forget_stop();
+  EXPECT_FALSE(duty.is_leaving());
+
+  duty.leave_to_stop();
+  duty.set_leaving(true);
+  duty.forget_stop();
+  EXPECT_TRUE(duty.is_leaving());
+  duty.set_leaving(false);
   EXPECT_FALSE(duty.is_leaving());
 }
 
