@@ -26,7 +26,7 @@ KeyWatch::KeyWatch(Options options) : options_(std::move(options)) {
         options_.has_dus && node.kind() == NodeKind::kUpper ? NodeId::site(node.index()) : node;
     sources_.push_back({node, owner, read(owner)});
   }
-  for (const Source& source : sources_) withdrawals_.note(source.taken, source.taken);
+  for (const Source& source : sources_) withdrawals_.note(source.taken);
   hold();
 }
 
@@ -67,7 +67,7 @@ bool KeyWatch::revoke(const BySite& sites) {
   KeyFile master = reports().front().file;
   master.revoked = sites;
   KeyWithdrawals told(options_.epoch);
-  told.note(master, master);
+  told.note(master);
   return withdraw(told.text());
 }
 
@@ -109,7 +109,7 @@ bool KeyWatch::take_if_newer(Source& source) {
   try_to_sync(file);
   try_to_sync(options_.folder);
   const std::scoped_lock lock(mutex_);
-  withdrawals_.note(source.taken, found);
+  withdrawals_.note(found);
   source.taken = std::move(found);
   source.heard.reset();
   return true;

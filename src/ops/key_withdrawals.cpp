@@ -23,14 +23,27 @@ std::string KeyWithdrawals::name_of(const node::Key& key) const {
   return node::to_hex(node::derive_key(key, fmt::format("name in epoch {}", epoch_))).substr(0, 16);
 }
 
-void KeyWithdrawals::note(const KeyFile& before, const KeyFile& master) {
+void KeyWithdrawals::note(const KeyFile& master) {
   const std::vector<node::Key> keys = keys_of(master);
   for (const node::Key& key : keys) {
     for (const auto& [site, times] : master.revoked) raise(revoked_[name_of(key)][site], times);
   }
-  // Only the end of a rotation retires a key. Another folder's file, which was copied by mistake, does not.
-  if (before.previous && before.key == master.key && master.previous != before.previous)
-    retired_.insert(name_of(*before.previous));
+  if (master.next) rotations_.emplace(name_of(master.key), name_of(*master.next));
+  if (master.previous) rotations_.emplace(name_of(*master.previous), name_of(master.key));
+  // No rotation begins before the last one is over.
+  established_.insert(name_of(master.previous.value_or(master.key)));
+  retire_predecessors();
+}
+
+// Only the end of a rotation retires a key. Another folder's file, which was copied by mistake, does not.
+void KeyWithdrawals::retire_predecessors() {
+  for (bool has_grown = true; has_grown;) {
+    has_grown = false;
+    for (const auto& [old_key, new_key] : rotations_) {
+      if (established_.contains(new_key) || retired_.contains(new_key))
+        has_grown |= retired_.insert(old_key).second;
+    }
+  }
 }
 
 void KeyWithdrawals::merge(const std::string& text) {
@@ -38,7 +51,9 @@ void KeyWithdrawals::merge(const std::string& text) {
   for (std::string word, name; in >> word >> name;) {
     if (word == "retired") retired_.insert(name);
     if (int site = 0, times = 0; word == "revoked" && in >> site >> times) raise(revoked_[name][site], times);
+    if (std::string next; word == "rotated" && in >> next) rotations_.emplace(name, next);
   }
+  retire_predecessors();
 }
 
 std::string KeyWithdrawals::text() const {
@@ -47,6 +62,9 @@ std::string KeyWithdrawals::text() const {
     for (const auto& [site, times] : sites) text += fmt::format("revoked {} {} {}\n", name, site, times);
   }
   for (const std::string& name : retired_) text += fmt::format("retired {}\n", name);
+  for (const auto& [old_key, new_key] : rotations_) {
+    if (!retired_.contains(old_key)) text += fmt::format("rotated {} {}\n", old_key, new_key);
+  }
   return text;
 }
 

@@ -322,6 +322,29 @@ class KeyChanges(FaultTest):
         hand_out(pool, *pool.nodes)
         pool.expect("it is ready", lambda: server.get("/readyz")[0] == 200)
 
+    def test_key_that_was_retired_in_a_stopped_pool_stays_refused(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2, sites=2, etcd=True))
+        etcd, stolen = pool.etcd, pool.sites[1]
+        assert etcd
+        stolen_key = file_of(stolen).read_text()
+        for step in STEPS[:2]:
+            keys(pool, step)
+            hand_out(pool, *pool.nodes)
+        old_master = (KEYS / "master").read_text()
+        keys(pool, "retire")
+        pool.allow(0.3, lambda: etcd and etcd.text("/withdrawn-keys"))
+        pool.stop(*pool.nodes)
+        copy_to(*pool.nodes)
+        pool.start()
+        pool.expect("it is recorded", lambda: etcd and "retired" in etcd.text("/withdrawn-keys"))
+        pool.stop(*pool.nodes)
+        for node in pool.servers + pool.uppers:
+            file_of(node).write_text(old_master)
+        file_of(stolen).write_text(stolen_key)
+        pool.start()
+        pool.expect_service(50, pool.site)
+        self.expect_unheard(pool, stolen)
+
     def test_revocation_from_an_older_copy_of_the_keys_undoes_none(self) -> None:
         pool = self.with_own_keys(Pool(servers=2, sites=3))
         office, (first, second) = pool.servers + pool.uppers, pool.sites[1:]
