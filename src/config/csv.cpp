@@ -151,13 +151,15 @@ bool Csv::skips_comment(const std::function<bool()>& has_values) {
   if (!is_comment(row_)) return false;
   if (!has_values) return true;
   if (!split(row_, separator_, fields_)) {
-    if (text::trimmed(row_).starts_with("# ")) return true;
-    fail(
-        "the line begins with # and ends inside quotes, so it may be a row or a comment: put the value on "
-        "one line, or a space after the #");
+    if (!text::trimmed(row_).starts_with("# ")) {
+      fail(
+          "the line begins with # and ends inside quotes, so it may be a row or a comment: put the value on "
+          "one line, or a space after the #");
+    }
+  } else {
+    if (!has_values()) return true;
+    if (!field(0).starts_with("# ")) return false;
   }
-  if (!has_values()) return true;
-  if (!field(0).starts_with("# ")) return false;
   comments_.push_back(line_);
   return true;
 }

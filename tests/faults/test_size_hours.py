@@ -49,3 +49,10 @@ class SizeHours(FaultTest):
             load_of(NUMBERED, "site,cell", "A,", under_header="A,1,0,60%,1%\n"),
         )
         self.assertNotIn("the whole site's", load_of(NUMBERED, "site,cell", "A,1", "A,"))
+
+    def test_hours_with_cells_merged_over_days(self) -> None:
+        refusal = "that cell's or the whole site's"
+        self.assertIn(refusal, load_of(NUMBERED, "site,cell", "A,1", "A,", "A,2", "A,"))
+        self.assertIn(refusal, load_of(NUMBERED, "site,cell,day", "A,1,Mon", "A,,Tue"))
+        self.assertNotIn(refusal, load_of(NUMBERED, "site,cell,day", "A,1,Mon", "A,,Mon"))
+        self.assertNotIn(refusal, load_of(NUMBERED, "site,cell,gb", "A,1,5", "A,2,6", "A,,11"))

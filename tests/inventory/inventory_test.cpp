@@ -356,6 +356,8 @@ TEST_F(Cells, TotalsAreNoSitesAndNoSiteIsDroppedOrMerged) {
   EXPECT_THAT(error_of("site,prbs,cell\nA,51,N\n#12,51,\"roof\n#2 mast\"\n"),
               HasSubstr(":3: the line begins with #"));
   EXPECT_THAT(sites_of("site,prbs\nA,51\n# see,\"Mill\n"), ElementsAre("A:1"));
+  EXPECT_THAT(load("site,prbs,cell\nA,51,N\n# 12,51,\"tickets:\n#4711\"\n").inventory.reading.left_out,
+              HasSubstr("as comments"));
   EXPECT_THAT(sites_of("Site ID,Site Name,prbs\n1,Church,51\n2,Church,51\n,,51\n3,Mill,51\n"),
               ElementsAre("Church (1):1", "Church (2):2", "Mill:1"));
   EXPECT_THAT(error_of("site,prbs\nA,51\nA,51\n,102\n"), HasSubstr(":4: the row has no site"));

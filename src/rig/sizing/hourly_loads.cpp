@@ -187,18 +187,43 @@ class HourlyCsv {
 
   void note_cell(int hour) {
     const std::optional<CarrierId> above = std::exchange(last_named_, std::nullopt);
+    const std::vector<std::string> unread_above = std::exchange(last_unread_, unread_values());
     if (!cell_label().empty()) {
       last_named_ = carriers().front();
       named_[*last_named_].hours.set(hour);
     } else if (above && scenario_.settings.site_of_carrier(*above) == site_ && carriers().size() > 1) {
-      named_[*above].is_above_a_blank = true;
+      named_[*above].above_a_blank.set(hour);
+      named_[*above].differs_from_a_blank |= unread_above != last_unread_;
     }
   }
 
-  /// A name that is merged over its hours leaves rows that look like the whole site's.
+  std::vector<std::string> unread_values() const {
+    std::vector<std::string> values;
+    for (const auto& [place, heading] : unread_) values.emplace_back(csv_.field(place));
+    return values;
+  }
+
+  /// A name that is merged over its hours or its days leaves rows that look like the whole site's. A site's
+  /// own row comes once an hour, below its cells. Below a lone cell, only another column can tell of days.
+  bool may_be_merged(CarrierId id) const {
+    const NamedCell& cell = named_.at(id);
+    if (cell.above_a_blank.none()) return false;
+    if (!cell.hours.all()) return true;
+    const int carriers = scenario_.settings.carriers_per_site;
+    const int first = scenario_.settings.site_of_carrier(id) * carriers;
+    bool is_lone = true;
+    for (auto other = named_.lower_bound(first);
+         other != named_.end() && std::cmp_less(other->first, first + carriers); ++other) {
+      if (other->first == id) continue;
+      if ((other->second.above_a_blank & cell.above_a_blank).any()) return true;
+      is_lone = false;
+    }
+    return is_lone && cell.differs_from_a_blank;
+  }
+
   void refuse_merged_cells() const {
     for (const auto& [id, named] : named_) {
-      if (named.hours.all() || !named.is_above_a_blank) continue;
+      if (!may_be_merged(id)) continue;
       throw InputError(fmt::format(
           "{}: the rows without a cell under cell {} of {} may be that cell's or the whole site's: name "
           "each row's cell, or put the site's rows first",
@@ -282,7 +307,8 @@ class HourlyCsv {
 
   struct NamedCell {
     std::bitset<std::tuple_size_v<Hours>> hours;
-    bool is_above_a_blank = false;
+    std::bitset<std::tuple_size_v<Hours>> above_a_blank;  ///< by that row's hour
+    bool differs_from_a_blank = false;                    ///< in a column that is left out
   };
 
   const Scenario& scenario_;
@@ -296,6 +322,7 @@ class HourlyCsv {
   int site_ = -1;            ///< of the row
   std::map<CarrierId, NamedCell> named_;
   std::optional<CarrierId> last_named_;
+  std::vector<std::string> last_unread_;
   Label last_site_;
   Label last_cell_;
   int last_hour_ = 0;
