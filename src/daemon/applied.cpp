@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "config/reading.h"
 #include "daemon/folder.h"
 #include "daemon/state/node_memory.h"
@@ -79,7 +80,8 @@ std::optional<Configuration> read_applied(const fs::path& folder) {
 
 std::optional<Configuration> try_applied(const fs::path& folder) try {
   return read_applied(folder);
-} catch (const std::runtime_error&) {
+} catch (const std::runtime_error& error) {
+  rethrow_if_shortage(error);
   return std::nullopt;
 }
 
@@ -131,7 +133,7 @@ void take_newest(config::Deployment& deployment, const fs::path& folder) {
 
 void furnish(const fs::path& folder) {
   if (std::error_code unknown;
-      fs::exists(folder / kAddressBookFile, unknown) || !fs::exists(folder / membership::kEtcdFile, unknown))
+      !fs::exists(folder / membership::kEtcdFile, unknown) || fs::exists(folder / kAddressBookFile))
     return;
   const Configuration stored = fetch_configuration(folder, 0, {.version = 1});
   write(folder / kAppliedFile, stored.json());

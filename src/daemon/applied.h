@@ -10,7 +10,7 @@ inline constexpr const char* kAppliedFile = "applied.json";
 
 /// Nothing if it has none, or an earlier pool has left it.
 std::optional<membership::Configuration> read_applied(const std::filesystem::path& folder);
-/// The same, but nothing also if it cannot be read.
+/// The same, but nothing also if it is damaged.
 std::optional<membership::Configuration> try_applied(const std::filesystem::path& folder);
 /// Unless it has a later one. Throws std::system_error.
 void save_applied(const std::filesystem::path& folder, const membership::Configuration& configuration);

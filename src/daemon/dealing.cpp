@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "base/shortage.h"
 #include "daemon/folder.h"
 #include "live/durable_file.h"
 #include "protocol/fingerprint.h"
@@ -105,8 +106,11 @@ std::optional<Dealing> dealing_behind(std::uint32_t fingerprint, protocol::Setti
 }
 
 Dealing read_dealing(const fs::path& folder, live::WallNanos epoch) {
+  const fs::path path = folder / kDealingFile;
+  std::ifstream file(path);
+  if (!file) throw_if_shortage(path.native());
   try {
-    const nlohmann::json saved = nlohmann::json::parse(std::ifstream(folder / kDealingFile));
+    const nlohmann::json saved = nlohmann::json::parse(file);
     return saved.at("epoch_ns") == epoch ? saved.at("hosts").get<Dealing>() : Dealing();
   } catch (const std::exception&) {
     // The names or the peers tell it again.

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/shortage.h"
 #include "live/durable_file.h"
 
 namespace ranpool::daemon {
@@ -16,6 +17,13 @@ fs::path own_copy(const NodeOptions& options, NodeId node) {
   return own.empty() ? fs::path() : file_in(own, node);
 }
 
+std::optional<Life> life_in(const fs::path& path) {
+  std::ifstream file(path);
+  if (!file) throw_if_shortage(path.native());
+  Life life = 0;
+  return file >> life ? std::optional(life) : std::nullopt;
+}
+
 }  // namespace
 
 LaterStart::LaterStart(const NodeOptions& options, NodeId node, Life life, bool is_named)
@@ -24,10 +32,8 @@ LaterStart::LaterStart(const NodeOptions& options, NodeId node, Life life, bool 
       life_(life) {}
 
 bool LaterStart::has_followed(const NodeOptions& options, NodeId node) {
-  Life own = 0;
-  Life latest = 0;
-  return (std::ifstream(own_copy(options, node)) >> own) &&
-         (std::ifstream(file_in(options.folder, node)) >> latest) && latest > own;
+  const std::optional<Life> own = life_in(own_copy(options, node));
+  return own && life_in(file_in(options.folder, node)) > own;
 }
 
 bool LaterStart::look(bool has_heard_peers) {

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/shortage.h"
 #include "live/durable_file.h"
 #include "protocol/clock_check.h"
 
@@ -20,6 +21,7 @@ LeadKeeper::LeadKeeper(const std::filesystem::path& folder, NodeId node, live::W
 
 std::optional<node::LastLead> LeadKeeper::read() const {
   std::ifstream in(file_);
+  if (!in) throw_if_shortage(file_.native());
   node::LastLead saved;
   live::WallNanos epoch = 0;
   const auto is_time = [](Nanos time) { return time > kLongAgo && time < kNever; };

@@ -11,6 +11,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "daemon/attendant.h"
 #include "daemon/folder.h"
 #include "daemon/folder_id.h"
@@ -93,6 +94,7 @@ void NodeProcess::keep_folder_ids() {
       id = keep_folder_id(options_.folder, node);
       if (book_.has_lost_name) known_map_.retire(node, id);
     } catch (const std::system_error& error) {
+      rethrow_if_shortage(error);
       news_.post({true, fmt::format("{} has no folder id, so it retires nobody and cannot be retired: {}",
                                     node.name(), error.what())});
     }
@@ -105,6 +107,7 @@ std::atomic<std::uint64_t>* NodeProcess::age_of(NodeId node) {
     // Another pool's state may have had the same inode.
     return &ages_.try_emplace(node, mix(id_of(state_.file), book_.epoch), node).first->second.word();
   } catch (const std::system_error& error) {
+    rethrow_if_shortage(error);
     news_.post({true, fmt::format("{} cannot tell whether an older state was put back: {}", node.name(),
                                   error.what())});
     return nullptr;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "daemon/applied.h"
 #include "daemon/attachment.h"
 #include "daemon/folder.h"
@@ -31,7 +32,10 @@ namespace fs = std::filesystem;
 std::set<std::uint32_t> own_hosts() {
   std::set<std::uint32_t> hosts;
   ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return hosts;
+  if (getifaddrs(&first) != 0) {
+    throw_if_shortage("this host's addresses");
+    return hosts;
+  }
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
   for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
     const auto* own = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
@@ -69,6 +73,7 @@ std::error_code failure_to_bind(live::Address address) {
     const live::Socket socket(address);
     return {};
   } catch (const std::system_error& error) {
+    rethrow_if_shortage(error);
     return error.code();
   }
 }

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "daemon/folder.h"
 #include "live/durable_file.h"
 
@@ -70,8 +71,10 @@ void write_process_facts(const fs::path& folder, const ProcessFacts& facts) {
 }
 
 ProcessFacts read_facts_file(const fs::path& file) {
+  std::ifstream in(file);
+  if (!in) throw_if_shortage(file.native());
   try {
-    auto facts = nlohmann::json::parse(std::ifstream(file)).get<ProcessFacts>();
+    auto facts = nlohmann::json::parse(in).get<ProcessFacts>();
     if (facts.nodes.empty()) throw InputError(file.string() + ": names no node");
     return facts;
   } catch (const nlohmann::json::exception& error) {

@@ -41,7 +41,8 @@ std::string_view trouble_of(Reading reading, bool is_whole) {
 Salvage salvage(const fs::path& from, const NodeOptions& heir, const protocol::Settings& settings,
                 std::int64_t epoch) {
   if (heir.node.index() >= settings.servers) throw InputError("the pool has no " + heir.node.name());
-  if (FileDisk::files_in(from).empty())
+  const auto files = FileDisk::files_in(from);
+  if (files.empty())
     throw InputError(from.string() + " has no spool files. Name one server's folder, such as spool/server-0");
   require_usual_spool_place(heir, epoch);
   const fs::path into = spool_folder(heir);
@@ -64,7 +65,7 @@ Salvage salvage(const fs::path& from, const NodeOptions& heir, const protocol::S
   const Format format(spool::owner_of(settings, heir.node, epoch));
   FileDisk source({.folder = from, .epoch = epoch, .is_written = false});
   Salvage result;
-  for (const auto& [number, length] : source.files()) {
+  for (const auto& [number, length] : files) {
     const FileDisk::Contents contents = source.read(number).value_or(FileDisk::Contents{{}, false});
     std::vector<std::uint8_t> write;
     std::size_t size = 0;

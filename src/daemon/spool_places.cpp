@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "daemon/folder.h"
 #include "daemon/saver.h"
 #include "daemon/state_file.h"
@@ -20,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLabelFile = "label";
+constexpr const char* kMountsFile = "/proc/self/mountinfo";
 constexpr std::chrono::seconds kLook(1);
 
 struct SpoolPlace {
@@ -76,13 +78,15 @@ std::string unescaped(std::string word) {
 SpoolPlace place_of(const fs::path& folder, const fs::path& node_folder) {
   const fs::path home = resolved(node_folder);
   SpoolPlace place{resolved(home / folder), {}};
-  std::ifstream mounts("/proc/self/mountinfo");
+  std::ifstream mounts(kMountsFile);
   for (std::string skipped, root, point; mounts >> skipped >> skipped >> skipped >> root >> point;
        std::getline(mounts, skipped)) {
     point = unescaped(point);
     if (is_within(place.folder, point) && !is_within(home, point) && is_within(point, place.mount))
       std::tie(place.mount, place.root) = std::pair(point, unescaped(root));
   }
+  if (!mounts.eof())
+    throw std::system_error(errno, std::generic_category(), fmt::format("cannot read {}", kMountsFile));
   for (fs::path* path : {&place.folder, &place.mount}) {
     if (is_within(*path, home)) *path = path->lexically_relative(home);
   }
@@ -94,7 +98,10 @@ std::string boot_suffix() { return fmt::format("@{:016x}", stamp_for(0).boot); }
 
 std::string read_label(const fs::path& folder) {
   std::string label;
-  std::ifstream(folder / kLabelFile) >> label;
+  const fs::path path = folder / kLabelFile;
+  std::ifstream file(path);
+  if (!file) throw_if_shortage(path.native());
+  file >> label;
   return label;
 }
 
@@ -117,21 +124,8 @@ class Places {
         here_(place_of(spool_, home_)) {
     if (!here_.mount.empty()) here_.label = read_label(spool_);
     awaited_ = here_;
-    std::ifstream file(file_);
-    if (!file && errno != ENOENT) troubles_.push_back("cannot read " + file_.string());
-    is_readable_ = troubles_.empty();
-    for (SpoolPlace place; file >> place.folder >> place.mount; noted_.push_back(std::exchange(place, {}))) {
-      // 0.4.0 noted no root and no label.
-      if (file.peek() == ' ' && file >> place.root) {
-        if (file.peek() == ' ') file >> place.label;
-        if (place.label.find('@') != std::string::npos && !place.label.ends_with(boot_suffix()))
-          place.label.clear();
-        continue;
-      }
-      const SpoolPlace now = place_of(place.folder, options.folder);
-      place.root = now.mount == place.mount ? now.root : fs::path();
-      lacks_roots_ |= !place.root.empty();
-    }
+    read_noted();
+    if (!is_readable_) troubles_.push_back("cannot read " + file_.string());
     // Releases up to 0.3.0 noted nothing.
     std::vector<SpoolPlace> all = noted_;
     if (all.empty()) all = {place_of(spool_folder({.folder = {}, .node = options.node}), options.folder)};
@@ -172,10 +166,19 @@ class Places {
     if (whole_since_ > swapped_) swapped_out_.clear();
   }
   void save() {
+    if (!is_readable_) {
+      read_noted();
+      if (!is_readable_) return;
+      // This life has looked at none of them.
+      others_ = noted_;
+    }
     std::vector<SpoolPlace> wanted = others_;
-    wanted.insert(wanted.end(), swapped_out_.begin(), swapped_out_.end());
-    if (notes_here_ && std::ranges::count(wanted, here_) == 0) wanted.push_back(here_);
-    if (!is_readable_ || (wanted == noted_ && !lacks_roots_)) return;
+    const auto want = [&](const SpoolPlace& place) {
+      if (std::ranges::count(wanted, place) == 0) wanted.push_back(place);
+    };
+    std::ranges::for_each(swapped_out_, want);
+    if (notes_here_) want(here_);
+    if (wanted == noted_ && !lacks_roots_) return;
     std::ostringstream text;
     for (const SpoolPlace& place : wanted) {
       text << place.folder << ' ' << place.mount;
@@ -204,6 +207,26 @@ class Places {
   const fs::path& file() const { return file_; }
 
  private:
+  void read_noted() {
+    noted_.clear();
+    std::ifstream file(file_);
+    if (!file) throw_if_shortage(file_.native());
+    is_readable_ = file || errno == ENOENT;
+    for (SpoolPlace place; file >> place.folder >> place.mount; noted_.push_back(std::exchange(place, {}))) {
+      // 0.4.0 noted no root and no label.
+      if (file.peek() == ' ' && file >> place.root) {
+        if (file.peek() == ' ') file >> place.label;
+        if (place.label.find('@') != std::string::npos && !place.label.ends_with(boot_suffix()))
+          place.label.clear();
+        continue;
+      }
+      const SpoolPlace now = place_of(place.folder, home_);
+      place.root = now.mount == place.mount ? now.root : fs::path();
+      lacks_roots_ |= !place.root.empty();
+    }
+    is_readable_ &= !file.bad();
+  }
+
   void look_at(const SpoolPlace& place) {
     if (place.is_at(here_) && (place.label.empty() || place.label == here_.label)) {
       notes_here_ = !noted_.empty();
@@ -242,7 +265,8 @@ class Places {
         const fs::path there = live::FileDisk::path_of(folder, file.first);
         return !is_of_another_pool(there, epoch_);
       });
-    } catch (const std::system_error&) {
+    } catch (const std::system_error& error) {
+      rethrow_if_shortage(error);
       return true;
     }
   }

@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "daemon/folder.h"
 #include "daemon/preflight.h"
 #include "history/digest.h"
@@ -36,6 +37,16 @@ fs::path nearest_folder(const fs::path& folder) {
 live::Descriptor open_or_throw(const fs::path& path, int flags) {
   return live::Descriptor(
       live::checked(open(path.c_str(), flags | O_CLOEXEC, 0600), "cannot open " + path.string()));
+}
+
+// With a guess, a state of this boot would be deleted, or one of another believed.
+std::uint64_t read_boot() {
+  constexpr const char* kFile = "/proc/sys/kernel/random/boot_id";
+  std::string id;
+  errno = ENODATA;  // if it is empty
+  if (std::ifstream file(kFile); !(file >> id))
+    throw std::system_error(errno, std::generic_category(), fmt::format("cannot read {}", kFile));
+  return history::digest({reinterpret_cast<const std::uint8_t*>(id.data()), id.size()});
 }
 
 struct Found {
@@ -177,6 +188,7 @@ fs::path state_path(const NodeOptions& options) { return folder_of(options) / kS
 live::Descriptor open_if_there(const fs::path& path) {
   live::Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (file.number() >= 0 || errno == ENOENT) return file;
+  throw_if_shortage(path.native());
   throw InputError(fmt::format("cannot open {}: {}", path.string(), std::generic_category().message(errno)));
 }
 
@@ -195,11 +207,8 @@ live::Descriptor lock_state(const NodeOptions& options) {
 }
 
 Stamp stamp_for(live::WallNanos epoch) {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  return {.epoch = epoch,
-          .format = Stamp::kFormat,
-          .boot = history::digest({reinterpret_cast<const std::uint8_t*>(boot_id.data()), boot_id.size()})};
+  static const std::uint64_t boot = read_boot();
+  return {.epoch = epoch, .format = Stamp::kFormat, .boot = boot};
 }
 
 StateFile open_state(const Role& role, const live::AddressBook& book) {

@@ -20,7 +20,7 @@ live::Descriptor open_if_there(const std::filesystem::path& path);
 bool is_open_elsewhere(const live::Descriptor& file);
 /// Keeps others from changing the file's table, or replacing it.
 live::Descriptor lock_state(const NodeOptions& options);
-/// What this host would stamp on a file now.
+/// What this host would stamp on a file now. Throws std::system_error if it cannot tell which boot this is.
 Stamp stamp_for(live::WallNanos epoch);
 /// The Stamp::format of releases whose state must first be upgraded: 0.1.0's and 0.2.0's.
 inline constexpr std::array<std::uint64_t, 2> kReleasedFormats = {0, 0xFA71'260A'624F'DC5D};

@@ -147,10 +147,14 @@ std::vector<std::uint8_t> Log::read_base(const Base& base) const {
 }
 
 void Log::refuse_backup_beside(std::uint64_t latest, std::uint64_t base) const {
-  std::error_code absent;
-  if (fs::file_size(path_of(latest, kClaim), absent) != mark_for(base) ||
-      !Listing(folder_).has_log_below(latest, base))
-    return;
+  std::error_code error;
+  const std::uintmax_t mark = fs::file_size(path_of(latest, kClaim), error);
+  if (!Listing(folder_).has_log_below(latest, base)) return;
+  if (error && error != std::errc::no_such_file_or_directory) {
+    check_claim();
+    throw fs::filesystem_error("cannot read the claim", path_of(latest, kClaim), error);
+  }
+  if (mark != mark_for(base)) return;
   throw InputError(fmt::format(
       "a backup has been unpacked beside the later log {}, and the program's own files may go with "
       "either. Empty the folder and restore it again, or remove the logs with lower numbers{}",

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <utility>
 
+#include "base/shortage.h"
 #include "history/file.h"
 
 namespace ranpool::history {
@@ -52,7 +53,8 @@ Archive::Archive(fs::path run_dir, NodeId node, Options options)
     const std::uint64_t length = found_->header().length;
     last_ = length > 0 ? Link{found_->seal().id, length} : found_->seal().previous;
     if (current_) current_->id = found_->seal().id;
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
+    rethrow_if_shortage(error);
     last_.length = Link::kDropped;
   }
 }

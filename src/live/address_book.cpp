@@ -231,6 +231,9 @@ std::optional<WallNanos> read_epoch(const std::filesystem::path& file) {
   try {
     const YAML::Node epoch = YAML::LoadFile(file.string())["epoch_ns"];
     return epoch ? std::optional(epoch.as<WallNanos>()) : std::nullopt;
+  } catch (const YAML::BadFile&) {
+    throw_if_shortage(file.native());
+    return std::nullopt;
   } catch (const std::exception&) {
     return std::nullopt;
   }

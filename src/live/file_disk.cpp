@@ -12,6 +12,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "history/file.h"
 #include "live/durable_file.h"
 #include "live/ownership.h"
@@ -35,7 +36,9 @@ bool is_fault_of_disk(const std::system_error& error) {
 }
 
 Descriptor open_folder(const fs::path& folder) {
-  return Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (opened.number() < 0) throw_if_shortage(folder.native());
+  return opened;
 }
 
 // A large read that fails says nothing of its other pages.
@@ -62,6 +65,7 @@ FileDisk::FileDisk(Options options) : options_(std::move(options)) {
   try {
     if (options_.is_written && is_mounted()) claim_folder();
   } catch (const std::system_error& error) {
+    rethrow_if_shortage(error);
     // Such a disk costs the spool, whose writes then fail and are counted, and not the server.
     if (!is_fault_of_disk(error))
       throw InputError("cannot keep the spool in " + options_.folder.string() + ": " +

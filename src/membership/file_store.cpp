@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "history/syncer.h"
 #include "live/durable_file.h"
 #include "live/system.h"
@@ -62,6 +63,7 @@ MapStore::Stored FileStore::read(const std::stop_token& /*stop*/) {
 MapStore::Stored FileStore::read_once() const {
   // Opening a folder makes NFS check what it has cached of the names in it.
   const live::Descriptor folder(open(file_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (folder.number() < 0) throw_if_shortage(file_.native());
   if (!exists(file_)) return {};
   if (!is_regular_file(file_) || file_size(file_) > kMaxMapBytes) {
     throw InputError(name() + ": a pool map is a file of 4 MB at most");

@@ -1,5 +1,6 @@
 #include "membership/known_folders.h"
 
+#include "base/shortage.h"
 #include "membership/document.h"
 
 namespace ranpool::membership {
@@ -21,7 +22,8 @@ KnownFolders::KnownFolders(const protocol::Settings& settings, std::shared_ptr<M
         std::ranges::transform(ids, std::back_inserter(retired_[*node]), id_of);
     }
     if (document.contains("own")) own_ = {id_of(document.at("own")), document.at("began_ns").get<Nanos>()};
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
+    rethrow_if_shortage(error);
     // The store and the other nodes have it too.
     is_saved_ = false;
   }

@@ -8,6 +8,7 @@ from harness import FaultTest, Pool, edit, now, run
 from harness.host import overwrite
 
 STATE = "node-state"
+BOOT_ID = "/proc/sys/kernel/random/boot_id"
 
 
 def leave_only_third_copies(pool: Pool) -> None:
@@ -279,4 +280,37 @@ class SiteState(FaultTest):
         self.assertEqual(pool.site.count("pass"), passed)
         pool.start(pool.upper)
         pool.expect_service()
+        pool.judge()
+
+    def test_start_that_lacks_a_descriptor_keeps_the_third_copies(self) -> None:
+        pool = self.serving(Pool())
+        site = pool.site
+        leave_only_third_copies(pool)
+        state = os.open(site.state / STATE, os.O_PATH)
+        self.addCleanup(os.close, state)
+        site.may_exit = True
+        # Each gets a little further.
+        for limit in range(6, 12):
+            site.wrapper = ["prlimit", f"--nofile={limit}"]
+            pool.start(site)
+            pool.allow(0.2, lambda: not site.is_running)
+            pool.kill(site)
+            self.assertEqual(os.fstat(state).st_nlink, 1, site.log())
+        site.wrapper, site.may_exit = [], False
+        pool.start()
+        pool.judge(may_alarm=True, may_be_late=True)
+
+    def test_start_that_cannot_tell_the_boot_keeps_the_state(self) -> None:
+        pool = self.serving(Pool())
+        pool.kill(pool.site)
+        run("mount", "--bind", "/dev/null", BOOT_ID)
+        pool.site.may_exit = True
+        pool.start(pool.site)
+        pool.allow(1, lambda: not pool.site.is_running)
+        pool.kill(pool.site)
+        self.assertIn(f"cannot read {BOOT_ID}", pool.site.log())
+        run("umount", BOOT_ID)
+        pool.start()
+        pool.expect_service()
+        self.assertNotIn("as after a reboot", pool.site.log())
         pool.judge()

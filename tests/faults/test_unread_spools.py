@@ -180,6 +180,23 @@ class UnreadSpools(FaultTest):
         pool.kill(*pool.servers)
         start_and_mend(pool, lambda: swap_disks(pool.servers))
 
+    def test_note_of_spool_disks_that_cannot_be_read_is_not_replaced(self) -> None:
+        pool = self.use(Pool(servers=2))
+        give_spool_disks(pool.servers)
+        pool.start()
+        pool.serve()
+        cut_power(pool)
+        swap_disks(pool.servers)
+        for server in pool.servers:
+            server.host.fail_disk(".spools", unreadable_tail=1 << 30)
+        pool.start(*pool.servers)
+        pool.until("they run", lambda: all(server.metrics() for server in pool.servers))
+        for server in pool.servers:
+            server.host.fail_disk()
+        pool.allow(0.3)
+        pool.kill(*pool.servers)
+        start_and_mend(pool, lambda: swap_disks(pool.servers))
+
     def test_spool_in_memory_is_gone_after_a_reboot(self) -> None:
         pool = self.use(Pool())
         server = pool.servers[0]

@@ -1,13 +1,25 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <fstream>
 #include <functional>
 
 #include "base/error.h"
 #include "config/reading.h"
+#include "daemon/applied.h"
+#include "daemon/dealing.h"
 #include "daemon/folder.h"
+#include "daemon/later_start.h"
+#include "daemon/lead_keeper.h"
+#include "daemon/spool_places.h"
+#include "daemon/state_file.h"
+#include "history/archive.h"
+#include "live/file_disk.h"
 #include "membership/etcd_config.h"
+#include "membership/file_store.h"
+#include "membership/known_folders.h"
 #include "ops/key_file.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -49,6 +61,37 @@ TEST(Shortage, AFileThatGetsNoDescriptorIsNotWrongInput) {
     } catch (const std::runtime_error& error) {
       EXPECT_TRUE(std::string_view(error.what()).ends_with("Too many open files")) << error.what();
     }
+  }
+}
+
+TEST(Shortage, AFileThatGetsNoDescriptorIsNotAbsent) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers need descriptors of their own";
+#endif
+  const TempDir temp;
+  const std::filesystem::path& folder = temp.path();
+  const NodeId node = NodeId::server(0);
+  NodeOptions options{.folder = folder, .node = node};
+  options.spool = folder;
+  std::filesystem::create_directory(folder / "history");
+  std::ofstream(folder / kAppliedFile) << "{}";
+  const auto store = std::make_shared<membership::FileStore>(folder / "store");
+  const std::map<std::string, std::function<void()>> readers = {
+      {"state", [&] { open_if_there(folder / kStateFile); }},
+      {"epoch", [&] { live::read_epoch(folder / kAddressBookFile); }},
+      {"configuration", [&] { try_applied(folder); }},
+      {"dealing", [&] { read_dealing(folder, 1); }},
+      {"lead", [&] { LeadKeeper(folder, node, 1).read(); }},
+      {"life", [&] { LaterStart::has_followed(options, node); }},
+      {"spool's places", [&] { require_usual_spool_place(options, 1); }},
+      {"spool's lock", [&] { live::FileDisk::is_in_use(folder); }},
+      {"history", [&] { history::Archive(folder, node, {}).bytes(); }},
+      {"store", [&] { store->read({}); }},
+      {"known folders", [&] { membership::KnownFolders({}, store).are({}); }}};
+  for (const auto& [name, read] : readers) {
+    SCOPED_TRACE(name);
+    const std::exception_ptr thrown = thrown_without_descriptors(read);
+    EXPECT_THROW(thrown ? std::rethrow_exception(thrown) : void(), std::system_error);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/shortage.h"
 #include "config/reading.h"
 #include "history/digest.h"
 #include "live/durable_file.h"
@@ -40,7 +41,10 @@ live::WallNanos epoch_in(const fs::path& folder) {
 std::optional<int> first_uppers(const fs::path& folder) {
   live::WallNanos epoch = 0;
   int uppers = 0;
-  if (std::ifstream(folder / kFirstUppersFile) >> epoch >> uppers && epoch == epoch_in(folder)) return uppers;
+  const fs::path path = folder / kFirstUppersFile;
+  std::ifstream file(path);
+  if (!file) throw_if_shortage(path.native());
+  if (file >> epoch >> uppers && epoch == epoch_in(folder)) return uppers;
   return std::nullopt;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "base/shortage.h"
 #include "daemon/applied.h"
 #include "daemon/node_process.h"
 #include "daemon/preflight.h"
@@ -41,6 +42,7 @@ int least_sites(const NodeOptions& options, std::int64_t epoch) {
       continue;
     }
   }
+  throw_if_shortage(daemon::kFactsFolder, absent);
   return sites;
 }
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/random.h"
+#include "base/shortage.h"
 #include "history/digest.h"
 #include "rig/scenario/trace.h"
 
@@ -14,6 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trial, sound, note, busy_cores, gbps, refused
 Logbook::Logbook(const std::filesystem::path& file, std::uint64_t subject) {
   const std::string heading = nlohmann::json{{"subject", subject}}.dump();
   std::ifstream in(file);
+  if (!in) throw_if_shortage(file.native());
   std::string line;
   const bool is_ours = std::getline(in, line) && line == heading;
   while (is_ours && std::getline(in, line)) {
