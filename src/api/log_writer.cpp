@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstring>
 #include <thread>
 #include <utility>
 
 #include "durable/log.h"
+#include "upper/lines.h"
 
 namespace ranpool::durable {
 namespace {
@@ -85,6 +87,16 @@ class Ledgers {
   std::map<std::pair<std::uint32_t, std::uint32_t>, upper::Entry> entries_;
   std::uint64_t records_ = 0;
 };
+
+/// Those for which a node has gone on from this log. An import may have given it any other site's cursors
+/// too.
+std::set<int> served_sites(const std::map<int, std::vector<upper::Entry>>& ledgers) {
+  std::set<int> sites;
+  for (const auto& [site, entries] : ledgers) {
+    if (std::ranges::any_of(entries, upper::shows_turn)) sites.insert(site);
+  }
+  return sites;
+}
 
 }  // namespace
 
@@ -174,10 +186,18 @@ void LogWriter::claim() {
   wake_.notify_one();
 }
 
-std::optional<std::vector<upper::Entry>> LogWriter::ledger(int site) {
+std::optional<std::vector<upper::Entry>> LogWriter::ledger(int site, const std::set<int>& claimed_for) {
   const std::scoped_lock lock(mutex_);
   if (failure_) std::rethrow_exception(failure_);
   if (!found_) return std::nullopt;
+  // The pool would find this site's ledger empty, as at a first start, and the receiver would take what is
+  // another's.
+  if (!served_sites_.empty() &&
+      std::ranges::none_of(served_sites_, [&](int served) { return claimed_for.contains(served); })) {
+    throw InputError(
+        fmt::format("the log in {} is that of site-{}, and not of site-{}. Give each its own folder",
+                    folder_.string(), *served_sites_.begin(), site));
+  }
   return (*found_)[site];
 }
 
@@ -252,8 +272,10 @@ void LogWriter::serve(Log& log, const std::function<Receiver&()>& receiver) {
   constexpr std::chrono::seconds kBetweenChecks(1);
   Open open(log, is_abandoned_);
   auto found = open.read();
+  std::set<int> served = served_sites(found);
   std::unique_lock lock(mutex_);
   found_ = std::move(found);
+  served_sites_ = std::move(served);
   const auto is_to_resume = [&] { return may_resume_ && !has_resumed_; };
   Batch batch;
   for (bool is_last = false; !is_last; batch.clear(), lock.lock()) {

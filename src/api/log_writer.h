@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "api/durable_application.h"
 #include "durable/frames.h"
@@ -57,8 +58,9 @@ class LogWriter {
   // For the pool's thread.
   void claim();
   void add(const Call& call, Bytes block);
-  /// These three throw what the log's thread has.
-  std::optional<std::vector<upper::Entry>> ledger(int site);
+  /// These three throw what the log's thread has. The first also throws InputError if the log has served only
+  /// other sites than those that it is `claimed_for`.
+  std::optional<std::vector<upper::Entry>> ledger(int site, const std::set<int>& claimed_for);
   bool resume();
   std::size_t unsynced();
   /// The thread is to sync what `unsynced` has passed it, and make a checkpoint.
@@ -88,6 +90,7 @@ class LogWriter {
   bool may_resume_ = false;
   bool has_resumed_ = false;
   std::optional<std::map<int, std::vector<upper::Entry>>> found_;
+  std::set<int> served_sites_;  ///< of `found_`
   Batch waiting_;
   std::uint64_t waiting_calls_ = 0;
   std::uint64_t synced_calls_ = 0;

@@ -31,7 +31,7 @@ class OneLog final : public Logs {
   void claim(int site) override {
     if (!sites_.insert(site).second || sites_.size() == 1) writer_.claim();
   }
-  std::optional<std::vector<upper::Entry>> ledger(int site) override { return writer_.ledger(site); }
+  std::optional<std::vector<upper::Entry>> ledger(int site) override { return writer_.ledger(site, sites_); }
   bool resume(int /*site*/) override { return writer_.resume(); }
   std::size_t unsynced() override { return writer_.unsynced(); }
   void finish() override {
@@ -82,7 +82,7 @@ class SiteLogs final : public Logs {
 
   std::optional<std::vector<upper::Entry>> ledger(int site) override try {
     if (has_lost(site)) return std::nullopt;
-    return claims_.at(site)->writer.ledger(site);
+    return claims_.at(site)->writer.ledger(site, {site});
   } catch (const ReplacedError&) {
     release(site);
     return std::nullopt;

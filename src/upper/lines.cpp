@@ -27,6 +27,13 @@ std::optional<Line> read(std::size_t index, WireReader& reader) {
   return std::nullopt;
 }
 
+std::optional<Line> intact_line_of(const Entry& entry) {
+  std::uint64_t checksum = 0;
+  WireReader(Bytes(entry.value).subspan(kChecked)).get(checksum);
+  WireReader reader(Bytes(entry.value).subspan(1));
+  return checksum == checksum_of(entry) ? read(entry.value[0] - 1U, reader) : std::nullopt;
+}
+
 }  // namespace
 
 Entry entry_of(int site, std::uint32_t key, const Line& line) {
@@ -39,15 +46,18 @@ Entry entry_of(int site, std::uint32_t key, const Line& line) {
 }
 
 Line line_of(int site, const Entry& entry) {
-  std::uint64_t checksum = 0;
-  WireReader(Bytes(entry.value).subspan(kChecked)).get(checksum);
-  WireReader reader(Bytes(entry.value).subspan(1));
-  const std::optional<Line> line = read(entry.value[0] - 1U, reader);
-  if (line && entry.site == static_cast<std::uint32_t>(site) && checksum == checksum_of(entry)) return *line;
+  const std::optional<Line> line = intact_line_of(entry);
+  if (line && entry.site == static_cast<std::uint32_t>(site)) return *line;
   throw InputError(
       fmt::format("entry {} of site-{}'s ledger is not as the application was given it. Restore the "
                   "application's storage",
                   entry.key, site));
+}
+
+bool shows_turn(const Entry& entry) {
+  const std::optional<Line> line = intact_line_of(entry);
+  const Head* head = line ? std::get_if<Head>(&*line) : nullptr;
+  return head != nullptr && (head->last_turn != 0 || head->next_turn != 0);
 }
 
 }  // namespace ranpool::upper

@@ -129,5 +129,7 @@ using Line = std::variant<Head, Run, RollPart, Span, LeftTurns, Adopted, Writer>
 Entry entry_of(int site, std::uint32_t key, const Line& line);
 /// Throws InputError unless the entry is as `entry_of` made it for that site.
 Line line_of(int site, const Entry& entry);
+/// Whether it is the head of a ledger that an upper node has gone on from. An imported one is not yet.
+bool shows_turn(const Entry& entry);
 
 }  // namespace ranpool::upper

@@ -17,6 +17,7 @@
 #include "durable/faulty_storage.h"
 #include "durable/frames.h"
 #include "support/temp_dir.h"
+#include "upper/lines.h"
 
 namespace ranpool {
 namespace {
@@ -180,6 +181,38 @@ TEST_F(Durable, TakesASiteThatIsAddedDuringTheRun) {
   EXPECT_THAT([&] { life.application.claim(0); }, ThrowsMessage<InputError>(HasSubstr("serves one run")));
   life.application.finish();
   EXPECT_EQ(Life(folder).next, 3);
+}
+
+// L2300
+TEST_F(Durable, RefusesALogThatHasServedOnlyOtherSitesAndLeavesItWhole) {
+  const fs::path logs = temporary.path() / "shared";
+  fs::create_directory(logs);
+  folder = logs / "site-1";
+  {
+    Life owner(folder);
+    // As after an import of the whole pool's cursors, and a turn for site 2.
+    for (const upper::Entry& entry : upper::imported_ledger(1, 1, {})) owner.application.note(entry, 0);
+    owner.application.note(upper::entry_of(2, 0, upper::Head{.epoch = 1, .next_turn = 7}), 0);
+    owner.save(3);
+  }
+  const auto is_refused = ThrowsMessage<InputError>(HasSubstr("that of site-2, and not of site-1"));
+  Counter other;
+  {
+    DurableApplication alone(folder, other);
+    EXPECT_THAT([&] { start(alone, 1); }, is_refused);
+  }
+  EXPECT_EQ(other.blocks, 0);
+  {
+    DurableApplication shared(logs, [](int /*site*/) { return std::make_unique<Counter>(); });
+    EXPECT_THAT([&] { start(shared, 1); }, is_refused);
+  }
+  Counter own;
+  DurableApplication again(folder, own);
+  again.claim(2);
+  // One that has been added since.
+  EXPECT_THAT(start(again, 4), ElementsAre());
+  EXPECT_EQ(own.restored, 0);
+  EXPECT_EQ(own.blocks, 3);
 }
 
 TEST_F(Durable, AClaimOfSharedStorageFencesOneSiteAndLeavesTheOthers) {
