@@ -19,10 +19,11 @@ class CountingDecoder final : public nr::CodeBlockDecoder {
   CountingDecoder(int iterations, Totals& totals) : iterations_(iterations), totals_(totals) {}
 
   nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
-                          std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& /*options*/,
+                          std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& options,
                           ranpool::MutableBytes block) override {
-    const nr::DecodeResult result =
-        decoder_.decode(format, code_block, transmissions, {.max_iterations = iterations_}, block);
+    nr::DecodeOptions own = options;
+    own.max_iterations = iterations_;
+    const nr::DecodeResult result = decoder_.decode(format, code_block, transmissions, own, block);
     ++totals_.code_blocks;
     if (result.passed) ++totals_.passed;
     return result;

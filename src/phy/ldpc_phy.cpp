@@ -7,7 +7,6 @@
 #include <new>
 
 #include "base/prefetch.h"
-#include "nr/coding/crc.h"
 #include "nr/coding/decoder.h"
 #include "phy/breaks.h"
 #include "phy/compressed_grid.h"
@@ -38,8 +37,9 @@ struct alignas(64) Prepared {
 
 class LdpcPhy final : public Phy {
  public:
-  LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder)
+  LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder, bool is_trusted)
       : config_(config),
+        witness_(decoder && !is_trusted ? std::make_unique<nr::BuiltInDecoder>() : nullptr),
         decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
         receiver_({.antennas = kMaxStreams, .transmissions = kMaxTransmissions}) {}
 
@@ -63,12 +63,23 @@ class LdpcPhy final : public Phy {
       receptions[at] = {&own.equaliser(), &own.format, &grids.emplace_back(decoding.receptions[at])};
       memory += own.bytes;
     }
-    const auto passes = [&] {
-      const nr::DecodeOptions options{
-          .max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations,
-          .needs_parity = decoding.needs_parity};
+    const auto passes_in = [&](nr::CodeBlockDecoder& decoder, bool is_patient) {
+      const nr::DecodeOptions options{.max_iterations = is_patient ? kMaxIterations : config_.max_iterations,
+                                      .needs_parity = decoding.needs_parity};
       const std::span heard = std::span(receptions).first(decoding.reception_count);
-      return receiver_.decode(heard, code_block, *decoder_, options, block, decoding.has_longer_check).passed;
+      return receiver_.decode(heard, code_block, decoder, options, block, decoding.has_longer_check).passed;
+    };
+    // A CRC holds for any block that was ever sent, so it cannot show that a plugged-in decoder has returned
+    // this one. The last code block has the CRC of the whole, and so vouches for the others.
+    const bool needs_witness = witness_ && !decoding.has_longer_check && code_block + 1 == format.code_blocks;
+    const auto is_witnessed = [&] {
+      const Bytes own = block.subspan(code_block * segment, segment);
+      const boost::container::static_vector<std::uint8_t, nr::kMaxCodeBlockBits / 8> claimed(own.begin(),
+                                                                                             own.end());
+      return passes_in(*witness_, /*is_patient=*/true) && std::ranges::equal(claimed, own);
+    };
+    const auto passes = [&] {
+      return passes_in(*decoder_, decoding.is_patient) && (!needs_witness || is_witnessed());
     };
     // A lone code block has the estimates to itself, so it may make them again.
     const auto finds_false_antenna = [&] {
@@ -84,10 +95,7 @@ class LdpcPhy final : public Phy {
     const Progress progress(decoding);
     if (!progress.all_passed()) return false;
     const nr::TransportFormat& format = prepared_at(decoding.scratch).format;
-    // With no check to follow, a plugged-in decoder's word for the CRC of a single code block is not enough.
-    if (nr::PuschReceiver::block_passes(format, progress.block()) &&
-        (!decoding.needs_parity || nr::crc(format.crc, progress.block().first(format.decoded_bytes())) == 0))
-      return true;
+    if (nr::PuschReceiver::block_passes(format, progress.block())) return true;
     // Some code block passed wrongly, and nothing says which.
     progress.clear();
     return false;
@@ -139,6 +147,7 @@ class LdpcPhy final : public Phy {
   }
 
   Config config_;
+  std::unique_ptr<nr::CodeBlockDecoder> witness_;  ///< only beside a plugged-in decoder
   std::unique_ptr<nr::CodeBlockDecoder> decoder_;
   nr::PuschReceiver receiver_;
   PdschEncoder encoder_;
@@ -146,8 +155,9 @@ class LdpcPhy final : public Phy {
 
 }  // namespace
 
-std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder) {
-  return std::make_unique<LdpcPhy>(config, std::move(decoder));
+std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder,
+                                   bool is_trusted) {
+  return std::make_unique<LdpcPhy>(config, std::move(decoder), is_trusted);
 }
 
 std::size_t ldpc_scratch_bytes(const Pusch& pusch) {

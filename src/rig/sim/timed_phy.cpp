@@ -39,7 +39,8 @@ class ComparingDecoder final : public nr::CodeBlockDecoder {
 class TimedPhy final : public phy::Phy {
  public:
   explicit TimedPhy(const phy::Config& config)
-      : real_(phy::make_ldpc_phy(config, std::make_unique<ComparingDecoder>(beyond_table_))) {}
+      : real_(phy::make_ldpc_phy(config, std::make_unique<ComparingDecoder>(beyond_table_),
+                                 /*is_trusted=*/true)) {}
 
   Nanos prepare(phy::Decoding& decoding) override { return real_->prepare(decoding); }
   Nanos decode(phy::Decoding& decoding, int code_block) override {
