@@ -230,9 +230,11 @@ class Client {
   Client(const Options& options, Listener& listener);
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  /// Answers all that is open, and leaves the pool.
+  /// Leaves the pool, and answers all that is open. What the listener hands in meanwhile fails at once, up to
+  /// 65,536 PDUs. Any more are dropped, so that it ends even if the listener resends whatever fails.
   ~Client();
 
+  /// By carrier. A cell keeps its carrier through `ranpool pool apply`, whatever its row in the new sheet.
   const std::vector<Cell>& cells() const;
   /// The pool's clock. It is negative before the epoch.
   Time now() const;

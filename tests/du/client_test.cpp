@@ -512,6 +512,28 @@ TEST(Pdschs, ABlankSlotDoesNotHoldUpTheBitsOfTheNext) {
   EXPECT_EQ(answers[1].status, Status::kOk);
 }
 
+// H2302
+TEST(Rules, TheClientEndsThoughItsListenerResendsWhateverFails) {
+  constexpr int kEndless = 200'000;
+  struct Resender final : Listener {
+    void on_pusch(PuschResult result) override {
+      if (++answers < kEndless) exchange.pusch(result.pdu);
+    }
+    void on_pdsch(PdschResult result) override {
+      if (++answers < kEndless) exchange.pdsch(result.pdu, nullptr);
+    }
+    config::Deployment deployment = pool_for_a_du();
+    Layout layout{deployment.settings, 0};
+    Exchange exchange{layout, 1};
+    int answers = 0;
+  } du;
+  du.exchange.pusch({});
+  du.exchange.pdsch({}, nullptr);
+  du.exchange.close();
+  du.exchange.answer_until_closed(du);
+  EXPECT_EQ(du.answers, 2 + 65'536);
+}
+
 // Only kLate may come out of the slots' order.
 TEST(Rules, APduThatIsLateAndInvalidIsLate) {
   config::Deployment deployment = pool_for_a_du();

@@ -4,6 +4,8 @@ namespace ranpool::du {
 namespace {
 // The pool's clock may be stepped meanwhile.
 constexpr Nanos kLongestSleep = millis(2);
+// Each is answered at once, so a listener that hands in again whatever fails would never let the client end.
+constexpr int kMostAfterClose = 65'536;
 }  // namespace
 
 Exchange::Exchange(const Layout& layout, double time_scale)
@@ -28,7 +30,9 @@ Budget Exchange::budget() const {
 
 void Exchange::pusch(const PuschPdu& pdu) {
   const auto sent = std::make_shared<Uplink::Transmission>(layout_, pdu);
-  change([&] { uplink_.add(sent, now()); });
+  change([&] {
+    if (takes_another()) uplink_.add(sent, now());
+  });
 }
 
 bool Exchange::samples(const Pdu& pdu, const Samples& samples) {
@@ -42,7 +46,15 @@ bool Exchange::samples(const Pdu& pdu, const Samples& samples) {
 
 void Exchange::pdsch(const PdschPdu& pdu, const std::uint8_t* block) {
   const auto copy = std::make_shared<Downlink::Block>(pdu, block);
-  change([&] { downlink_.add(copy, now()); });
+  change([&] {
+    if (takes_another()) downlink_.add(copy, now());
+  });
+}
+
+bool Exchange::takes_another() {
+  if (taken_after_close_ == kMostAfterClose) return false;
+  taken_after_close_ += is_closed_ ? 1 : 0;
+  return true;
 }
 
 Nanos Exchange::next_answer() const {

@@ -66,8 +66,9 @@ class Exchange final : public fapi::Site, public upper::Sender {
     lock.unlock();
     news_.notify_one();
   }
-  /// Under the lock.
+  /// These two are under the lock.
   Nanos next_answer() const;
+  bool takes_another();
   std::shared_ptr<Uplink::Transmission> find(Slot slot, UserId ue);
 
   const Layout& layout_;
@@ -87,6 +88,7 @@ class Exchange final : public fapi::Site, public upper::Sender {
   bool has_news_ = false;
   bool has_failed_ = false;
   bool is_closed_ = false;
+  int taken_after_close_ = 0;
   std::optional<std::string> untold_failure_;
 
   // The answering thread's own.
