@@ -26,6 +26,21 @@ std::vector<Iq> read_recording(const std::string& path) {
   return samples;
 }
 
+/// Or the player would wait for ever.
+void require_slots(const ranpool::Network& network, std::size_t blocks) {
+  // A TDD pattern repeats against the frames within this many slots, at either spacing.
+  const Slot period = 2 * ranpool::kSlotsPerFrame * std::max<Slot>(1, std::ssize(network.tdd_pattern));
+  for (std::size_t block = 0; block < std::min<std::size_t>(blocks, ranpool::kSlotsPerFrame); ++block) {
+    bool has_slot = false;
+    for (Slot slot = 0; slot < period; ++slot)
+      has_slot |= recording::fits(block, slot) && network.carries(0, ranpool::Direction::kUplink, slot);
+    if (!has_slot) {
+      throw ranpool::InputError("carrier 0 has no uplink slot for block " + std::to_string(block) +
+                                " of the recording: use FDD at 30 kHz");
+    }
+  }
+}
+
 class Player final : public ranpool::fapi::Site {
  public:
   explicit Player(std::vector<Iq> samples) : samples_(std::move(samples)) {}
@@ -96,6 +111,7 @@ int main(int argc, char** argv) try {
   if (argc != 3) throw ranpool::InputError("usage: play_iq POOL_FOLDER RECORDING");
   const ranpool::Pool pool(argv[1]);
   Player player(read_recording(argv[2]));
+  require_slots(pool.network(), player.blocks());
   pool.run_site(0, player, {.stop = player.done.get_token()});
   std::cerr << "play_iq: " << player.blocks() << " blocks in " << player.transmissions << " transmissions; "
             << player.aired << " downlink slots aired\n";

@@ -16,8 +16,10 @@ int main(int argc, char** argv) try {
   std::ofstream out(argv[3], std::ios::binary);
 
   constexpr std::size_t kHeaderBytes = 4;
-  const std::size_t each =
-      ranpool::block_bytes(recording::kPrbs, recording::kMcs) - ranpool::kCheckBytes - kHeaderBytes;
+  // The pool appends its check to a standard block. Any other must leave room for it.
+  const bool is_standard = pool.network().carriers.at(0).block_check == ranpool::protocol::BlockCheck::kCrc;
+  const std::size_t each = ranpool::block_bytes(recording::kPrbs, recording::kMcs) -
+                           (is_standard ? 0 : ranpool::kCheckBytes) - kHeaderBytes;
   std::mt19937 random(std::random_device{}());
   std::normal_distribution<float> noise(0, 145);  // 20 dB below the data
   for (std::size_t block = 0; block == 0 || block * each < file.size(); ++block) {
@@ -25,6 +27,8 @@ int main(int argc, char** argv) try {
     std::vector<std::uint8_t> payload;
     for (const int shift : {24, 16, 8, 0}) payload.push_back(static_cast<std::uint8_t>(left.size() >> shift));
     std::ranges::copy(left.first(std::min(left.size(), each)), std::back_inserter(payload));
+    // Not with zeros, since a standard block of nothing else never passes.
+    payload.resize(kHeaderBytes + each, 0xFF);
     auto samples = ranpool::modulate_pusch(pool.network(), static_cast<ranpool::Slot>(block),
                                            recording::pdu_of(block), payload);
     for (auto& [i, q] : samples) {
