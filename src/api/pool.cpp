@@ -171,20 +171,21 @@ config::Deployment deployment_in(const fs::path& folder, NodeId node) {
 }
 
 // An earlier run of the same Pool, or a node that shares its folder, may have saved a later version.
-void bring_up_to_date(const Network& known, const config::Deployment& deployment, NodeId node,
-                      const AttachOptions& options) {
+// It may also have taken back what an earlier run `has_told`.
+void bring_up_to_date(const Network& known, std::atomic<bool>& has_told, const config::Deployment& deployment,
+                      NodeId node, const AttachOptions& options) {
   const Network now = network_of(deployment, known.epoch);
   const auto concerning = [&](const Network& network) {
     const std::span all(network.carriers);
     const std::size_t count = network.carriers_per_site;
     return node.kind() == NodeKind::kSite ? all.subspan(node.index() * count, count) : all;
   };
-  if (deployment.settings.version == 0 || node.kind() == NodeKind::kServer ||
-      std::ranges::equal(concerning(known), concerning(now)))
-    return;
+  if (deployment.settings.version == 0 || node.kind() == NodeKind::kServer) return;
+  if (std::ranges::equal(concerning(known), concerning(now)) && !(has_told && options.on_network)) return;
   if (!options.on_network)
     throw std::runtime_error(
         "other sites or carriers have been applied since this Pool was made. Make another");
+  has_told = true;
   options.on_network(now);
 }
 
@@ -219,17 +220,21 @@ void run_process(const daemon::Role& role, const AttachOptions& options) {
 }
 
 template <typename Role>
-void attach(const Network& known, daemon::NodeOptions node, const AttachOptions& options, auto& part) {
+void attach(const Network& known, std::atomic<bool>& has_told, daemon::NodeOptions node,
+            const AttachOptions& options, auto& part) {
   if (!node.state.empty() && !fs::is_directory(node.state) &&
       (fs::exists(node.state) || !fs::is_directory(fs::absolute(node.state / "..").lexically_normal())))
     throw InputError(
         fmt::format("the state folder {} is not a folder, and cannot be made", node.state.string()));
   const Affinity affinity;
   config::Deployment deployment = deployment_in(node.folder, node.node);
-  bring_up_to_date(known, deployment, node.node, options);
+  bring_up_to_date(known, has_told, deployment, node.node, options);
   Role role(node, deployment, part);
   if (options.on_network) {
-    role.tell = [&](const protocol::Edition& later) { options.on_network(network_of(later, known.epoch)); };
+    role.tell = [&](const protocol::Edition& later) {
+      has_told = true;
+      options.on_network(network_of(later, known.epoch));
+    };
   }
   // Every polling core reads it.
   alignas(64) std::atomic<bool> stop = false;
@@ -278,23 +283,25 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
 }
 
 void Pool::run_upper(int index, upper::Application& application, const AttachOptions& options) const {
-  attach<UpperRole>(network_, node_options(folder_, NodeKind::kUpper, index, network_.uppers, options),
-                    options, application);
+  attach<UpperRole>(network_, *has_told_,
+                    node_options(folder_, NodeKind::kUpper, index, network_.uppers, options), options,
+                    application);
 }
 
 std::size_t Pool::run_site(int index, fapi::Site& site, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a radio of your own needs `decoder.kind: ldpc`");
   OwnSite own{site};
-  attach<SiteRole>(network_, node_options(folder_, NodeKind::kSite, index, network_.sites, options), options,
-                   own);
+  attach<SiteRole>(network_, *has_told_,
+                   node_options(folder_, NodeKind::kSite, index, network_.sites, options), options, own);
   if (own.stop.thrown) std::rethrow_exception(own.stop.thrown);
   return own.stop.unsafe_ues;
 }
 
 void Pool::run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a decoder of your own needs `decoder.kind: ldpc`");
-  attach<ServerRole>(network_, node_options(folder_, NodeKind::kServer, index, network_.servers, options),
-                     options, make_decoder);
+  attach<ServerRole>(network_, *has_told_,
+                     node_options(folder_, NodeKind::kServer, index, network_.servers, options), options,
+                     make_decoder);
 }
 
 }  // namespace ranpool

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <functional>
@@ -110,6 +111,8 @@ class Pool {
   std::filesystem::path folder_;
   Network network_;
   bool decodes_ = false;
+  /// Whether any run has called `on_network`, so that the program may no longer go by `network_`.
+  std::shared_ptr<std::atomic<bool>> has_told_ = std::make_shared<std::atomic<bool>>(false);
 };
 
 }  // namespace ranpool
