@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "carriers.h"
+
 namespace ranpool::connector {
 namespace {
 
@@ -71,10 +73,11 @@ Pool::Pool(const Settings& settings, const ocudu::upper_phy_factory_configuratio
 }
 
 Channels& Pool::channels_of(const ocudu::upper_phy_configuration& cell) {
-  if (cell.sector >= cells_.size()) {
-    throw std::runtime_error(fmt::format("the gNB has more cells than the site's {}", cells_.size()));
+  const std::vector<std::size_t> carriers = carriers_in_use(client_.cells());
+  if (cell.sector >= carriers.size()) {
+    throw std::runtime_error(fmt::format("the gNB has more cells than the site's {}", carriers.size()));
   }
-  const du::Cell& carrier = client_.cells()[cell.sector];
+  const du::Cell& carrier = client_.cells()[carriers[cell.sector]];
   const auto numerology =
       std::find(cell.active_scs.begin(), cell.active_scs.end(), true) - cell.active_scs.begin();
   const std::string in_gnb = shape_of(cell.ul_bw_rb, 15 << numerology, cell.nof_rx_ports);
@@ -83,7 +86,7 @@ Channels& Pool::channels_of(const ocudu::upper_phy_configuration& cell) {
     throw std::runtime_error(
         fmt::format("cell {} has {}, but pool.yaml gives it {}", cell.sector, in_gnb, in_pool));
   }
-  return cells_[cell.sector];
+  return cells_[carriers[cell.sector]];
 }
 
 void Pool::on_pusch(du::PuschResult result) {

@@ -34,7 +34,7 @@ struct Channels {
   Downlink downlink;
 };
 
-/// The gNB's client of the pool. OCUDU's cell N is the site's carrier N.
+/// The gNB's client of the pool. OCUDU's cells are the site's carriers that are in use, in their order.
 class Pool final : private du::Listener {
  public:
   /// Throws std::runtime_error with the cause if the client cannot start.
