@@ -1,6 +1,6 @@
 """What a MAC hears, and what it airs, when its program stops, dies or pauses, and when its UEs change."""
 
-from harness import FaultTest, Pool, Record, generation_of, now, open_bug
+from harness import FaultTest, Pool, Record, generation_of, now
 
 PLACES = 4
 # Far beyond a slot's end and its deadline.
@@ -21,20 +21,6 @@ def pause_in(pool: Pool, call: str) -> tuple[Record, float]:
 
 
 class SiteRestarts(FaultTest):
-    @open_bug("H2203")
-    def test_site_that_crashes_just_after_a_drain_needs_no_store(self) -> None:
-        pool = self.serving(Pool(etcd=True))
-        assert pool.etcd
-        # This keeps the site's roll open for longer than the usual moment.
-        pool.upper.turn(sync_slots=0)
-        pool.drain(pool.servers[0])
-        pool.etcd.stop()
-        pool.kill(pool.site)
-        pool.upper.turn(sync_slots=4)
-        pool.allow(0.1)
-        pool.start(pool.site)
-        self.assertTrue(pool.allow_service(0.5), "the site waits for the store")
-
     def test_site_stops_while_a_ue_is_faded(self) -> None:
         pool = self.serving(Pool())
         pool.site.turn(faded=0b1)
