@@ -13,3 +13,5 @@
 **Test.** `du.Rules.TheClientEndsThoughItsListenerResendsWhateverFails` fails without the limit. The first case now ends.
 
 **Cost.** A PDU beyond that number gets no answer.
+
+**A second model's verdict on the proof, by reading: it holds.** Each answer makes another PDU, so the last answer leaves one open. It needs some bound, and does not justify this one. The count begins only at the close, so a running client drops nothing.

@@ -13,3 +13,5 @@
 **Test.** `operate.Lingering.AnOrderToServeDoesNotCallOffASitesStop` now allows no moment in which the site is to serve. `operate.Lingering.ADrainThatIsCalledOffDuringAStopEndsOnlyAfterIt` is new. Both fail without the fix.
 
 **Cost.** None.
+
+**A second model's verdict on the changed test, by reading: stricter.** It demands at once what it used to wait for.
