@@ -13,3 +13,5 @@
 **Test.** `faults.site_that_crashes_just_after_a_drain_needs_no_store` is marked. It holds the window open with an application that does not sync. With one that does, and 400 ACKs after the drain, the site served again.
 
 The test that found it met this window by chance. It now lets the site serve on between the drain and the restart, so that demand is left to the marked test. With four copies on five CPUs, it then passed 12 of 12 times.
+
+**A second model's verdict on the changed test, by reading: looser, and the old one was not wrong.** Its timing moved to avoid a real outage. Its assertions are the same, and the marked test has the demand that it gave up. The fix should take the wait out again. That wait counts ten rises of the ACKs, and does not see the roll close, so a slow sync could still meet the window.
