@@ -333,6 +333,8 @@ void Ledger::grow() { roll_.resize(std::max<std::size_t>(roll_.size(), context_.
 
 // Each server's part of a roll holds by itself, so the parts need not be saved together.
 void Ledger::set_roll(const std::vector<BootTag>& roll) {
+  for (std::size_t server = 0; server < roll.size(); ++server)
+    has_gained_server_ |= roll[server] != 0 && roll_[server] == 0;
   for (std::size_t first = 0; first < roll.size(); first += RollPart::kServers) {
     const auto boots = std::span(roll).subspan(first, std::min(RollPart::kServers, roll.size() - first));
     if (std::equal(boots.begin(), boots.end(), &roll_[first])) continue;

@@ -76,6 +76,8 @@ class Ledger {
   bool is_ahead() const;
   void grow();
   void set_roll(const std::vector<BootTag>& roll);
+  /// Whether the roll has gained a server since the last call.
+  bool take_news_of_servers() { return std::exchange(has_gained_server_, false); }
 
   /// Adds the span, or lengthens the one that it continues. The caller gives the entry to the application at
   /// once.
@@ -195,6 +197,7 @@ class Ledger {
   std::optional<Keyed<Writer>> writer_;
   std::map<RunId, Keyed<Run>> runs_;
   std::vector<BootTag> roll_;
+  bool has_gained_server_ = false;
   std::map<std::size_t, Key> roll_keys_;  ///< by first server
   std::vector<SpansOfPlace> places_;
   std::vector<Synced> synced_;

@@ -411,6 +411,8 @@ bool SiteLink::is_unfinished(bool is_served) const {
 }
 
 void SiteLink::follow_store() {
+  // A backup from before would not ask that server to vouch, so it must not pass for the latest.
+  if (ledger_.take_news_of_servers()) turn_.renew();
   alarm_.accept(turn_.tick(alarm_.pages().names()), silence(), run() == 0 || silence() > kSilentSlots);
 }
 
