@@ -113,7 +113,7 @@ bool RollCall::on_echo(const protocol::RollEcho& echo, bool speaks_for_all, prot
     save_without_former_boots(std::move(roll));
     unsaved_.erase(unsaved_.begin(), std::next(closed));
   }
-  if (!calls_.is_synced(saved_by_)) return has_closed;
+  if (is_held_back_ || !calls_.is_synced(saved_by_)) return has_closed;
   if (!is_ours || echo.held != number_) {
     outbox.add_with(protocol::RolledLives{number_}, lives_);
     outbox.add_with(protocol::Roll{number_}, members_);

@@ -23,6 +23,8 @@ class RollCall {
   /// For each of the run's notices. The echo counts only if it `speaks_for_all` unsettled runs, since they
   /// share the roll. Returns whether it has closed one.
   bool on_echo(const protocol::RollEcho& echo, bool speaks_for_all, protocol::RunOutbox& outbox);
+  /// Meanwhile the site is sent no roll, and keeps its last.
+  void hold_back(bool is_held) { is_held_back_ = is_held; }
   /// Once a slot while a run is unsettled. A drain harms no block, so it needs no echo, and a rolling restart
   /// pages for no site that is off. While the site `is_fenced`, no server that is called back would serve it.
   void follow_drains(bool is_fenced);
@@ -53,6 +55,7 @@ class RollCall {
   std::vector<std::uint8_t> members_;                      ///< of the last, as in protocol::Roll
   std::vector<std::uint8_t> lives_;                        ///< the same, as in protocol::RolledLives
   Calls::Number saved_by_ = 0;
+  bool is_held_back_ = false;
 };
 
 }  // namespace ranpool::upper

@@ -237,6 +237,7 @@ void SiteLink::on_stop() {
 }
 
 void SiteLink::on_echo(const RollEcho& echo) {
+  store_new_servers();
   // It closes a roll only once every ACK that its memory knows of is safe.
   if (roll_.on_echo(echo, speaks_for_all(), outbox_) && !alarm_.are_earlier_settled())
     alarm_.settle_earlier();
@@ -410,9 +411,18 @@ bool SiteLink::is_unfinished(bool is_served) const {
   return silence() >= kSilentSlots && !has_heard_a_server;
 }
 
+// A backup from before a server came would not ask that one to vouch, so it must not pass for the latest.
+void SiteLink::store_new_servers() {
+  if (ledger_.take_news_of_servers()) {
+    turn_.renew();
+    roll_.hold_back(true);
+  } else if (!turn_.is_taking()) {
+    roll_.hold_back(false);
+  }
+}
+
 void SiteLink::follow_store() {
-  // A backup from before would not ask that server to vouch, so it must not pass for the latest.
-  if (ledger_.take_news_of_servers()) turn_.renew();
+  store_new_servers();
   alarm_.accept(turn_.tick(alarm_.pages().names()), silence(), run() == 0 || silence() > kSilentSlots);
 }
 

@@ -83,6 +83,7 @@ class SiteLink {
   /// Whether the present run's memory has every unsettled run's ACKs and third copies.
   bool speaks_for_all() const;
   void on_echo(const protocol::RollEcho& echo);
+  void store_new_servers();
   void on_seal();
   void on_stray(const protocol::CopyId& block, protocol::RunOutbox& outbox);
   bool can_list(const protocol::BlockId& block) const {
