@@ -420,6 +420,10 @@ TEST(Search, AUserThatHasLeftIsEndedAfterCutsRebootsAndRemovals) {
   expect_open("H1709", "user-leaves-and-never-ends.yaml", "left a user stuck (left, but never ended)");
 }
 
+TEST(Search, AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded) {
+  expect_open("W415", "replaced-node-has-ended-a-clones-user.yaml", "handed over a block after a settled end");
+}
+
 TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) {
   expect_open("T2", "crash-in-a-wide-surge.yaml", "broke on_time, with a crash");
 }
