@@ -421,7 +421,8 @@ TEST(Search, AUserThatHasLeftIsEndedAfterCutsRebootsAndRemovals) {
 }
 
 TEST(Search, AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded) {
-  expect_open("W415", "replaced-node-has-ended-a-clones-user.yaml", "handed over a block after a settled end");
+  expect_open("W415", "replaced-node-has-ended-a-clones-user.yaml",
+              "handed over a block after a settled end");
 }
 
 TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) {
