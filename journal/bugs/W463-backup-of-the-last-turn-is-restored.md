@@ -21,3 +21,5 @@
 **A second model's verdict: the proof holds only for a power cut of every host.** It does not cover the marked test, whose site runs throughout and knows which blocks were synced. The inquiry does not ask that site. Nor does it cover silent servers, for which a start could wait. Those fixes are left to try.
 
 **Also tried.** The inquiry asked the live site too what was synced, and the marked test passed once. That does not cover a site that is down. It was left out, since no search had shown that it never refuses the latest ledger.
+
+When that change was tried again, 28 unit tests of the upper node failed. Their played pool takes every question to be for a server. It was set aside for [L2410](L2410-backup-lacks-a-server.md), and has still not been searched.
