@@ -10,7 +10,7 @@
 
 **Fix.** Before the user becomes an orphan, a span of the new kind `kUnacked` lists the leaving run's copies beyond its last mark. It moves no cursor, so other runs' copies of those numbers still come in doubt. The listed ones are freed like any other. The census names no gap up to one, and the user's end waits until it is freed.
 
-**Test.** `upper.Runs.ARunWithoutTheLastWordStillSpeaksForItsOwnCopiesOfAUserThatLeaves`, and `upper.Runs.AnUnacknowledgedCopyOfAUserThatLeftMakesNoGapHoweverLateItIs`, which fails without the census's part. On the real programs, the first case gave 2 blocks in doubt before the fix, and none in three plays after it. None of 2,100 fresh simulated schedules failed.
+**Test.** `upper.Runs.ARunWithoutTheLastWordStillSpeaksForItsOwnCopiesOfAUserThatLeaves`, and `upper.Runs.AnUnacknowledgedCopyOfAUserThatLeftMakesNoGapHoweverLateItIs`, which fails without the census's part. On the real programs, the first case gave 2 blocks in doubt before the fix, and none in three plays after it. None of 2,100 fresh simulated schedules failed. A tester later showed the same after a plain drain or a clean restart of a site whose earlier run is unsettled, with 4 and 5 blocks for the drain. One play of that gave none after the fix.
 
 **Cost.** One more entry of the ledger for each such user, of a kind that 0.7.0 does not know.
 
