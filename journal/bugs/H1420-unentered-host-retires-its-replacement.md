@@ -10,7 +10,7 @@
 
 **Fix.** A server enters its folder together with the pool's time at which it first ran from it. That is the pool's time now, less its own uptime, so its host's clock does not count. An unknown folder that began before the entered one retires itself. A server that has served for a second unentered keeps that time in `NODE.folders`, for its next boot. If the entered folder seems to begin in the future, the times are not compared.
 
-A host that restarts before it has served for a second still passes for a new one.
+A host that restarts before it has served for a second still passes for a new one. That is [H2502](H2502-brief-host-retires-its-replacement.md).
 
 **Tried.** Comparing the life in which an upper node first let the host serve. The test still failed in most runs, since its old host is often unplugged before it has heard anybody.
 

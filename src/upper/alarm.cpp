@@ -312,8 +312,9 @@ void Alarm::page(Slot silence) {
         pages,
         pages ? fmt::format(
                     "{}: a loss cannot be ruled out. It {} without a clean stop, and servers of two failure "
-                    "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. {}Start what is "
-                    "awaited. If that does not clear this, run `ranpool pool accept`",
+                    "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. A server that was "
+                    "cut off from all nodes counts as restarted. {}Start what is awaited. If that does not "
+                    "clear this, run `ranpool pool accept`",
                     site, is_replaced ? "has restarted or been removed" : "has gone silent",
                     names_of(servers->silent), names_of(servers->restarted), doubt_of_own_link(boots_))
               : fmt::format("{}: a loss is no longer in question", site));

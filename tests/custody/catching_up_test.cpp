@@ -1,5 +1,6 @@
 // A whole small pool, in which the ends lose what they knew.
 #include "custody/whole_pool.h"
+#include "support/open_bug.h"
 
 namespace ranpool::custody {
 namespace {
@@ -51,6 +52,42 @@ TEST_F(CatchingUp, AnApplicationThatLostWhatItHadSyncedIsToldAndGoesOn) {
   EXPECT_THAT(delivered(), ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));
   EXPECT_EQ(stage.counter(kUpper, Counter::lost_blocks), 3);
+}
+
+TEST_F(CatchingUp, ARestoreDoesNotCountBlocksThatWereGivenUp) {
+  const auto backup = application.ledgers;
+  send(1);
+  cell.given_up = {{kUser, 1}, {kUser, 2}};
+  cell.givers = {kUser};
+  stage.run_for(millis(20));
+  ASSERT_EQ(cell.mark(kUser), 3);
+  cell.givers.clear();
+  application.ledgers = backup;
+  stage.turns[0].adopt(kUpper.index(), 1);
+  stage.start(kUpper, nullptr, 1);
+  stage.run_for(millis(50));
+  EXPECT_GE(at_upper(Counter::lost_blocks), 1);
+  const test::OpenBug open_bug("W2500");
+  EXPECT_EQ(at_upper(Counter::lost_blocks), 1);
+}
+
+TEST_F(CatchingUp, NothingPagesIfASiteRebootsWhileTwoServersAreOnlyCutOff) {
+  send(3);
+  cut_off({NodeId::server(0), NodeId::server(1)});
+  stage.run_for(millis(50));
+  reboot_site();
+  stage.run_for(millis(250));
+  cut_off({});
+  const bool has_paged = pages();
+  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(at_upper(Counter::lost_blocks), 0);
+  if (has_paged) {
+    EXPECT_THAT(
+        stage.host(kUpper).logged,
+        testing::Contains(testing::HasSubstr("Restarted: server-0, server-1. A server that was cut off")));
+  }
+  const test::OpenBug open_bug("W2501");
+  EXPECT_FALSE(has_paged);
 }
 
 TEST_F(CatchingUp, WhatTheApplicationHadSyncedIsALossEvenIfItsSiteHasGoneAndLaterBlocksAreHeld) {

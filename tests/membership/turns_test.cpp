@@ -1,4 +1,5 @@
 #include "membership/store_fixture.h"
+#include "support/open_bug.h"
 
 namespace ranpool::membership {
 namespace {
@@ -118,6 +119,24 @@ TEST_P(TurnsTest, AHostThatServedUnenteredAndHasRebootedRetiresNobody) {
   old.known_map.note_own_start({.start = {3, 3}, .began = 30, .said_at = 30});
   old.hear_and_look();
   EXPECT_TRUE(old.is_retired());
+  EXPECT_FALSE(present.is_retired());
+}
+
+TEST_P(TurnsTest, AHostThatRanOnlyBrieflyAndUnenteredRetiresNobody) {
+  const NodeId server = NodeId::server(0);
+  {
+    Player old(settings, folder, server, 1, true);
+    old.known_map.note_own_start({.start = {1, 1}, .began = 10, .said_at = 15});
+    old.look();
+  }
+  Player present(settings, folder, server, 2);
+  present.known_map.note_own_start({.start = {2, 2}, .began = 20, .said_at = 20});
+  present.hear_and_look();
+  Player old(settings, folder, server, 1, true);
+  old.known_map.note_own_start({.start = {3, 3}, .began = 30, .said_at = 30});
+  old.hear_and_look();
+  present.hear_and_look();
+  const test::OpenBug open_bug("H2502");
   EXPECT_FALSE(present.is_retired());
 }
 
