@@ -12,6 +12,6 @@ A turn rewrites 234 bytes with one site, and 12.2 kB with 240 ([H800](H800-idle-
 
 **Fix.** After 32 failed lives in a row, the units wait a second longer before each start than before the last. That is a computed 8,000 starts in a year, or 100 MB with 240 sites. A clean stop, `systemctl restart` or an hour of service ends the loop. A program that runs under a unit of your own needs the same lines.
 
-**Test.** `faults.units_slow_a_crash_loop_down_and_no_other_start` runs the units' commands. They were not run under systemd itself. No marked test shows what is left.
+**Test.** `faults.units_slow_a_crash_loop_down_and_no_other_start` runs the units' commands. They were not run under systemd itself. `faults.du_in_a_crash_loop_does_not_write_to_the_store_at_each_start` is marked, and shows what is left.
 
 **Cost.** A node that has failed for a day waits up to seven minutes once its fault has gone, unless you restart it.

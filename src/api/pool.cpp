@@ -240,6 +240,7 @@ void attach(const Network& known, std::atomic<bool>& has_told, daemon::NodeOptio
   alignas(64) std::atomic<bool> stop = false;
   const std::stop_callback on_request(options.stop, [&stop] { stop = true; });
   node.stop = &stop;
+  node.before_turns = options.before_turns;
   if (!daemon::Visit::has_door(node.folder, node.node)) {
     // Only `ranpool run` leaves the epoch open.
     if (live::read_address_book(node.folder / daemon::kAddressBookFile).epoch == 0) {

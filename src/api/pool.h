@@ -83,6 +83,9 @@ struct AttachOptions {
   /// Called just before `run_upper` returns, if acknowledged blocks are or may be lost. The program should
   /// then exit with 1, as `ranpool upper` does.
   std::function<void()> on_loss = {};
+  /// For du::Client. With `pool.dus`, an upper node calls it on another thread whenever it is about to read
+  /// its turn from the map's store. The node does not begin to serve while it throws.
+  std::function<void(const std::stop_token&)> before_turns = {};
 };
 
 using MakeDecoder = std::function<std::unique_ptr<nr::CodeBlockDecoder>()>;

@@ -101,6 +101,8 @@ Attendant::Attendant(const Process& process)
     if (last) return;
     for (const NodeId node : process_.nodes)
       process_.keys.note_heard(node, process_.memory.counters(node).get(node::Counter::fresh_datagrams));
+    history::Syncer syncer(patience_);
+    const history::Syncer::Use use(syncer);
     process_.keys.look(process_.news);
     publish_keys();
   });
@@ -143,6 +145,7 @@ membership::FollowerThread Attendant::follow_map() {
         process_.known_map.petitions().has_heard_any();
     keeper_.look(process_.editions.newest(), named, has_turn, stop);
   };
+  process.before_turns = process_.options.before_turns;
   process.spares = never_joined(process_.book);
   if (process_.nodes.front().kind() == NodeKind::kUpper) process.turns = &process_.turns;
   for (auto& [id, counters, folder] : process.nodes) folder = process_.folder_ids.at(id);

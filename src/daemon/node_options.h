@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -44,6 +46,8 @@ struct NodeOptions {
   // For an outside program, which has its own signals.
   Handed handed;
   const std::atomic<bool>* stop = nullptr;
+  /// As in membership::Follower::Process.
+  std::function<void(const std::stop_token&)> before_turns = {};
 };
 
 }  // namespace ranpool::daemon

@@ -110,7 +110,7 @@ json EtcdClient::ask_as_user(const Call& call, const std::stop_token& stop) {
 }
 
 json EtcdClient::ask_any(Call call, const std::stop_token& stop) {
-  std::string causes;
+  std::string causes = "cannot use etcd at ";
   const std::size_t first = session_->member();
   for (std::size_t tried = 0; tried < config_.endpoints.size(); ++tried) {
     call.member = (first + tried) % config_.endpoints.size();
@@ -119,13 +119,12 @@ json EtcdClient::ask_any(Call call, const std::stop_token& stop) {
       session_->set_member(call.member);
       return reply;
     } catch (const std::exception& error) {
-      causes +=
-          fmt::format("{}{}: {}", causes.empty() ? "" : "; ", config_.endpoints[call.member], error.what());
+      causes += fmt::format("{}{}: {}", tried == 0 ? "" : "; ", config_.endpoints[call.member], error.what());
       if (const auto* refusal = dynamic_cast<const Refusal*>(&error); refusal != nullptr && refusal->of_user)
-        break;
+        throw EtcdDenial(causes);
     }
   }
-  throw std::runtime_error("cannot use etcd at " + causes);
+  throw std::runtime_error(causes);
 }
 
 json EtcdClient::read(const std::string& method, const json& request, const std::stop_token& stop) {

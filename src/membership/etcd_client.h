@@ -7,6 +7,11 @@
 
 namespace ranpool::membership {
 
+/// etcd has said that the user may not do that.
+struct EtcdDenial : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 /// What the clients of one user and cluster share, on any threads.
 class EtcdSession {
  public:

@@ -10,6 +10,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::string_view kMayBeMade = "{}. The change may still have been made";
+
 const unsigned char* bytes_of(const std::string& text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
@@ -66,8 +68,10 @@ bool EtcdStore::replace(const Stored& expected, const std::string& text, const s
   try {
     return client_.write("kv/txn", txn, stop).value("succeeded", false) ||
            successor_of(expected, stop) == text;
+  } catch (const EtcdDenial& error) {
+    throw EtcdDenial(fmt::format(kMayBeMade, error.what()));
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("{}. The change may still have been made", error.what()));
+    throw std::runtime_error(fmt::format(kMayBeMade, error.what()));
   }
 }
 

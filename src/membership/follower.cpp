@@ -62,6 +62,7 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
 void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
   try {
     if (is_in_du()) {
+      if (process_.before_turns) process_.before_turns(stop);
       const Petition of_turns = keeper_.petition_for(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
       petition_.from = of_turns.from;
       petition_.to = of_turns.to;

@@ -38,6 +38,8 @@ class Follower {
         take_configuration = {};
     /// Called at each look that finds a map of this pool, with the configuration that it names.
     std::function<void(protocol::Revision named, const std::stop_token&)> keep_configuration = {};
+    /// Called at each look before a DU reads its turns. It gets none while this throws.
+    std::function<void(const std::stop_token&)> before_turns = {};
   };
 
   /// `settings`, the known map and the turns outlive it.

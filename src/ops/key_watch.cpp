@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "history/syncer.h"
 #include "live/system.h"
 #include "ops/key_files.h"
 
@@ -15,7 +16,7 @@ namespace {
 // cannot sync is no reason to go on accepting that key.
 void try_to_sync(const std::filesystem::path& path) {
   const live::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.number() >= 0) fsync(file.number());
+  if (file.number() >= 0) history::Syncer::sync(file.number(), fsync);
 }
 
 }  // namespace
@@ -106,8 +107,6 @@ bool KeyWatch::take_if_newer(Source& source) {
     throw InputError(fmt::format("{}: its version, {}, is no later. A restart would take it all the same",
                                  file.string(), found.version));
   }
-  try_to_sync(file);
-  try_to_sync(options_.folder);
   const std::scoped_lock lock(mutex_);
   withdrawals_.note(found);
   source.taken = std::move(found);
@@ -124,7 +123,7 @@ void KeyWatch::note_heard(NodeId node, std::int64_t datagrams) {
 }
 
 void KeyWatch::look(live::News& news) {
-  bool has_changed = false;
+  std::vector<const Source*> changed;
   for (Source& source : sources_) {
     const std::string name = source.node.name();
     const auto exchange_refusal = [&](const char* cause) {
@@ -132,10 +131,7 @@ void KeyWatch::look(live::News& news) {
       return std::exchange(source.refusal, cause);
     };
     try {
-      if (take_if_newer(source)) {
-        has_changed = true;
-        news.post({false, fmt::format("{} has taken version {} of its keys", name, source.taken.version)});
-      }
+      if (take_if_newer(source)) changed.push_back(&source);
       exchange_refusal("");
     } catch (const std::runtime_error& error) {
       if (exchange_refusal(error.what()) == error.what()) continue;
@@ -143,7 +139,15 @@ void KeyWatch::look(live::News& news) {
                                    source.taken.version, source.refusal)});
     }
   }
-  if (has_changed) hold();
+  if (changed.empty()) return;
+  // A disk that hangs must hold up only the word that the keys are safe, and no revocation.
+  hold();
+  for (const Source* source : changed) {
+    try_to_sync(key_file(options_.folder, source->owner));
+    try_to_sync(options_.folder);
+    news.post({false, fmt::format("{} has taken version {} of its keys", source->node.name(),
+                                  source->taken.version)});
+  }
 }
 
 std::vector<KeyReport> KeyWatch::reports() const {

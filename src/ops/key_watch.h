@@ -31,7 +31,7 @@ class KeyWatch final : public node::Revocations {
   const node::HeldKeys& held() const { return held_; }
   std::vector<KeyReport> reports() const;
   /// Reads the files again, and takes those that are whole and not older. It tells of each change,
-  /// and once of each refusal. It may wait for the disk.
+  /// and once of each refusal. It uses new keys at once, and returns when they are synced.
   void look(live::News& news);
   /// Before each look, with the node's count of fresh datagrams. Until a site has heard the pool under the
   /// file that it has, that may be another site's, and its version says nothing.

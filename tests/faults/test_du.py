@@ -158,7 +158,6 @@ class Du(FaultTest):
         self.expect_refusal(pool, "a user that may only read")
         self.assertEqual(pool.etcd.text(""), "")
 
-    @open_bug("S1707")
     def test_du_that_can_write_the_store_is_refused_though_it_was_away(self) -> None:
         pool = self.configured()
         assert pool.etcd
@@ -173,6 +172,26 @@ class Du(FaultTest):
             lambda: not pool.site.is_running or any(line.rest[:1] == ["ok"] for line in lines_of(pool.site)),
         )
         self.assertFalse(pool.site.is_running, "it serves")
+        self.assertIn("a user that may only read", pool.site.log())
+
+    def test_du_that_may_only_read_the_store_serves_though_it_was_away(self) -> None:
+        pool = self.configured()
+        heal = pool.cut_from_etcd(pool.site)
+        pool.start(*pool.servers, pool.site)
+        pool.until("it misses the store", lambda: "cannot use etcd" in pool.site.log())
+        heal()
+        self.expect_service(pool)
+
+    @open_bug("H1422")
+    def test_du_in_a_crash_loop_does_not_write_to_the_store_at_each_start(self) -> None:
+        pool = self.start(self.configured())
+        assert pool.etcd
+        starts, before = 4, pool.etcd.revision()
+        for _ in range(starts):
+            pool.kill(pool.site)
+            pool.start(pool.site)
+            pool.until("it has its turn", lambda: pool.upper.metric("sites_held"))
+        self.assertLess(pool.etcd.revision() - before, starts)
 
     def test_du_that_can_write_a_shared_folder_is_refused(self) -> None:
         pool = self.configured()

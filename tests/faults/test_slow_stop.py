@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from harness import FaultTest, Pool, ranpool, run
+from harness.keys import copy_to, give_own_keys, keys, rejected
 from harness.network import OPERATOR
 from harness.tools import write
 
@@ -79,6 +80,24 @@ class SlowStop(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge()
+
+    def test_server_stops_while_its_new_keys_do_not_sync(self) -> None:
+        pool = self.use(Pool(sites=2))
+        server = pool.servers[0]
+        give_own_keys(*pool.nodes)
+        pool.start()
+        pool.serve()
+        # Longer than the test's patience.
+        server.host.fail_disk(str(server.keys), sync_s=100)
+        before = server.metric("key_version")
+        keys(pool, "revoke", pool.sites[1].name)
+        copy_to(server)
+        pool.expect("it refuses the revoked key", lambda: rejected(server))
+        self.assertEqual(server.metric("key_version"), before, "a power cut could bring that key back")
+        server.may_exit = True
+        server.send(signal.SIGTERM)
+        pool.expect("it stops", lambda: server.status is not None)
+        self.assertEqual(server.reap(), 0)
 
     def test_history_is_whole_after_a_stop_that_left_its_syncs(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))

@@ -20,12 +20,11 @@ namespace fs = std::filesystem;
 // No answer waits for the ledger. A server waits three times as long before it relays a block again.
 constexpr Time kSyncInterval(millis(4));
 
-protocol::Settings settings_in(const fs::path& folder, int site) {
+protocol::Settings settings_in(const fs::path& folder) {
   config::Deployment deployment = config::read_deployment(folder);
   daemon::take_applied(deployment, folder);
   if (deployment.transport != config::Transport::kUdp)
     throw InputError("a DU is two nodes in one process, so fronthaul.transport must be udp");
-  require_confined(folder, deployment.settings, site);
   return deployment.settings;
 }
 
@@ -69,7 +68,9 @@ std::jthread start_node(const Options& options, NodeId node, Exchange& exchange,
 struct Client::Parts {
   explicit Parts(const Options& options)
       : pool(options.folder, {}),
-        layout(settings_in(options.folder, options.site), options.site),
+        settings(settings_in(options.folder)),
+        confinement(options.folder, settings, options.site),
+        layout(settings, options.site),
         time_scale(live::read_address_book(fs::path(options.folder) / daemon::kAddressBookFile).time_scale),
         application(options.ledger.empty() ? fmt::format("{}/upper-{}.ledger", options.folder, options.site)
                                            : options.ledger,
@@ -79,7 +80,8 @@ struct Client::Parts {
                      .take_at_once = [this](const upper::Block& block) { exchange.on_block(block); },
                      .sync_interval = std::chrono::duration_cast<Time>(kSyncInterval * time_scale)}),
         upper(start_node(options, NodeId::upper(options.site), exchange,
-                         [this](const AttachOptions& attach) {
+                         [this](AttachOptions attach) {
+                           attach.before_turns = std::bind_front(&Parts::require_confined, this);
                            pool.run_upper(layout.site, application, attach);
                            application.finish();
                          })),
@@ -87,7 +89,16 @@ struct Client::Parts {
           pool.run_site(layout.site, exchange, attach);
         })) {}
 
+  void require_confined(const std::stop_token& stop) try {
+    confinement.require(stop);
+  } catch (const Confinement::CanWrite& error) {
+    exchange.on_failure(error.what());
+    throw;
+  }
+
   Pool pool;
+  protocol::Settings settings;
+  Confinement confinement;
   Layout layout;
   double time_scale;
   Exchange exchange{layout, time_scale};

@@ -1,7 +1,7 @@
 #include "api/du/confinement.h"
 
-#include "base/error.h"
 #include "daemon/folder.h"
+#include "membership/etcd_client.h"
 #include "membership/map_store.h"
 
 namespace ranpool::du {
@@ -15,17 +15,24 @@ bool is_beside_a_server(const live::AddressBook& book, int site) {
   });
 }
 
-// By a swap that must lose, so nothing is written. A store that is away is not found out.
-bool can_write(membership::MapStore& store) try {
-  store.replace({.text = "no map", .written = INT64_MAX}, "", {});
-  return true;
-} catch (const std::runtime_error&) {
-  return false;
+// By a swap that must lose, so nothing is written. Throws while the store is away.
+bool can_write(membership::MapStore& store, const std::stop_token& stop) {
+  // A login that is refused says nothing of the user's rights.
+  store.read(stop);
+  try {
+    store.replace({.text = "no map", .written = INT64_MAX}, "", stop);
+    return true;
+  } catch (const membership::EtcdDenial&) {
+    return false;
+  } catch (const std::system_error&) {
+    // Of a folder.
+    return false;
+  }
 }
 
 }  // namespace
 
-void require_confined(const std::filesystem::path& folder, const protocol::Settings& settings, int site) {
+Confinement::Confinement(const std::filesystem::path& folder, const protocol::Settings& settings, int site) {
   if (is_beside_a_server(live::read_address_book(folder / daemon::kAddressBookFile), site)) return;
   if (!settings.dus) {
     throw InputError(
@@ -33,11 +40,23 @@ void require_confined(const std::filesystem::path& folder, const protocol::Setti
         "true, "
         "and give the host only its site's key");
   }
-  if (const auto store = membership::open_store(folder); can_write(*store)) {
-    throw InputError("this DU's host can write " + store->name() +
-                     ", and so remove any node. Keep the map in etcd, and give the DU a user that may only "
-                     "read it");
+  unchecked_ = membership::open_store(folder);
+  try {
+    require({});
+  } catch (const CanWrite&) {
+    throw;
+  } catch (const std::runtime_error&) {
+    // After a power cut, a DU may well be back before etcd.
   }
+}
+
+void Confinement::require(const std::stop_token& stop) {
+  if (unchecked_ && can_write(*unchecked_, stop)) {
+    throw CanWrite("this DU's host can write " + unchecked_->name() +
+                   ", and so remove any node. Keep the map in etcd, and give the DU a user that may only "
+                   "read it");
+  }
+  unchecked_.reset();
 }
 
 }  // namespace ranpool::du

@@ -76,6 +76,10 @@ class Etcd:
     def answers(self) -> bool:
         return bool(self._range("\0"))
 
+    def revision(self) -> int:
+        """Of the whole store. Each write adds one."""
+        return int(self._range("\0")["header"]["revision"])
+
     def text(self, suffix: str) -> str:
         """Of the key that has this after the map's."""
         found = self._range(f"ranpool/map{suffix}").get("kvs")
