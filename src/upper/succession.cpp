@@ -110,8 +110,7 @@ bool Succession::is_offered(int site) const {
 // What has stopped the site's last node must not stop every other in turn.
 bool Succession::ends_with(int site) const {
   for (int other = 0; other < std::ssize(sites_); ++other) {
-    if (other != site && holder_of(other) == self() && !sites_[other].refusal.stands() &&
-        !boots_.members().of(NodeId::site(other)).is_out)
+    if (other != site && holder_of(other) == self() && !sites_[other].refusal.stands() && !is_out(other))
       return false;
   }
   return sites_[site].taken_from.upper == self() && !sites_[site].refusal.stands();
@@ -167,8 +166,12 @@ bool Succession::wants(int site) const {
   // One that is first may be cut off from the store, or have failed with the site.
   if (is_gone) return absence >= attendance_.patience() + Attendance::kGoneAfter * rank_for(site);
   if (is_neglected(site)) return true;
-  if (is_offered(site))
+  if (is_offered(site)) {
+    // A site that does not answer may be down, or only cut off from this node. Its holder knows which.
+    if (!is_free && its.stored.holder.term != 0 && !its.reach.is_open(boots_.now()) && !is_out(site))
+      return false;
     return its.offered_for > (is_free ? Attendance::kGoneAfter : kToLearn) * rank_for(site);
+  }
   return its.home == self() &&
          (its.is_ordered || (attendance_.fit_for() >= kToProveItself && !its.is_cut_off));
 }
@@ -182,7 +185,7 @@ bool Succession::may_be_served_apart(int site) const {
 template <typename Question>
 void Succession::ask(int site, Slot period, const Question& question) {
   // A spare may have no address.
-  if ((boots_.now() + site) % period != 0 || boots_.members().of(NodeId::site(site)).is_out) return;
+  if ((boots_.now() + site) % period != 0 || is_out(site)) return;
   protocol::Outbox outbox(context_, NodeId::site(site));
   outbox.add(question);
   outbox.flush();
@@ -196,7 +199,22 @@ void Succession::knock(int site) {
   // Where the servers have stopped vouching for this node, the site may just be down.
   if (has_it) its.is_cut_off = !is_open && attendance_.hears_most() && attendance_.fit_for() > 0;
   its.is_cut_off &= its.home == self() && takes_sites(self());
-  ask(site, Reach::kPeriod, protocol::Knock{has_it && is_open});
+  // A node that has just started has no answers yet, and a drain waits for them.
+  const bool is_urgent =
+      !is_open && duties_[holder_of(site)]->is_leaving() && its.offered_for < Reach::kPeriod;
+  ask(site, is_urgent ? kBetweenQuestions : Reach::kPeriod, protocol::Knock{has_it && is_open});
+}
+
+// So the heirs learn that they need not reach it. This node keeps its claim until one of them has taken that.
+void Succession::give_up_if_silent(const Seat& seat) {
+  const Site& its = sites_[seat.index()];
+  node::Turns& turns = context_.host.turns();
+  if (its.offered_for <= Reach::kPeriod || its.reach.is_open(boots_.now()) || !is_own(its.stored.holder) ||
+      !seat.has_claim() || turns.has_swap(seat.index()) || !has_heir())
+    return;
+  node::Turn free = its.stored;
+  free.holder.boot = 0;
+  turns.swap(seat.index(), {its.stored, free});
 }
 
 void Succession::read_store() {
@@ -267,14 +285,15 @@ void Succession::give_back(Seat& seat, std::string_view cause) {
   context_.host.log(true, fmt::format("cannot take site-{}: {}", seat.index(), cause));
 }
 
+bool Succession::has_heir() const {
+  for (int upper = 0; upper < context_.settings.uppers; ++upper) {
+    if (upper != self() && takes_sites(upper)) return attendance_.fit_for() > 0;
+  }
+  return false;
+}
+
 void Succession::give_back_if_stalled(Seat& seat) {
   Site& its = sites_[seat.index()];
-  const auto has_heir = [&] {
-    for (int upper = 0; upper < context_.settings.uppers; ++upper) {
-      if (upper != self() && takes_sites(upper)) return attendance_.fit_for() > 0;
-    }
-    return false;
-  };
   if (seat.stalled_for() < its.refusal.patience() || !has_heir()) {
     its.awaited_read = 0;
     return;
@@ -335,7 +354,9 @@ void Succession::confirm_seats() {
   const bool is_due = now >= confirming_since_ + kPeriod;
   for (auto& [site, seat] : seats_) {
     if (seat.serving() == nullptr) continue;
-    if (has_read && is_own(sites_[site].stored.holder)) seat.confirm(confirming_since_);
+    const node::Holder& holder = sites_[site].stored.holder;
+    const bool is_untaken = holder == node::Holder{self(), 0, sites_[site].claimed};
+    if (has_read && (is_own(holder) || is_untaken)) seat.confirm(confirming_since_);
     if (!has_read && is_due) seat.probe_claim(now);
   }
   if (!has_read || !is_due) return;
@@ -428,6 +449,7 @@ void Succession::tick() {
     if (seat->link() != nullptr) advance(*seat);
     seat->watch_syncs();
     give_back_if_stalled(*seat);
+    give_up_if_silent(*seat);
     if (!seat->is_vacant()) continue;
     seats_.erase(site);
     shared_.calls.application().release(site);

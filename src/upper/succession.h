@@ -73,6 +73,8 @@ class Succession {
   /// Whether that node is known to.
   bool shares_storage(int upper) const;
   bool is_offered(int site) const;
+  bool is_out(int site) const { return boots_.members().of(NodeId::site(site)).is_out; }
+  bool has_heir() const;
   /// Whether the node has nothing left to run for once it loses that site.
   bool ends_with(int site) const;
   /// How many nodes come before this one for the site, leaving out its holder.
@@ -96,6 +98,8 @@ class Succession {
   bool attempt(Seat& seat, bool (Seat::*step)());
   void give_back(Seat& seat, std::string_view cause);
   void give_back_if_stalled(Seat& seat);
+  /// Of a node that is sent away.
+  void give_up_if_silent(const Seat& seat);
   void confirm_seats();
   void announce();
   void report();

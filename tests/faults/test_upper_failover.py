@@ -5,7 +5,7 @@ How long that takes is printed here, and asserted in tests/sim/failover_of_upper
 
 from itertools import pairwise
 
-from harness import FaultTest, Node, Pool, now, open_bug, ranpool
+from harness import FaultTest, Node, Pool, now, ranpool
 from harness.system import ROOT
 from harness.tools import read_json
 
@@ -314,7 +314,6 @@ class UpperFailover(FaultTest):
         expect_served_by(pool, pool.upper, pool.site)
         pool.judge()
 
-    @open_bug("H1900")
     def test_draining_upper_keeps_a_site_that_its_heir_cannot_reach(self) -> None:
         pool = self.start(sharing())
         leaving, heir = pool.uppers
