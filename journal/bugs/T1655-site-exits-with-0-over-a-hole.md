@@ -1,6 +1,6 @@
 # T1655: a site exits with 0 though an acknowledged block waits behind an open one
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model, by reading.
 
@@ -8,8 +8,10 @@
 
 **Cause.** That gauge counted only blocks below a mark, and so neither those above it nor strays.
 
-**Fix.** None.
+**Fix.** While a site leaves or does not serve, the gauge is at least 1 until `Custody::has_handed_over`.
 
-**Built and undone.** While a site stopped, the gauge was at least 1 until `Custody::has_handed_over`. A site in a live test's plain stop under load then exited with 1 in two runs of four, probably since an open block cannot end once its site stops. The site must first give such blocks up, and wait for those behind them.
+**Built and undone before.** The same rule was once taken out, since a site in a live test's plain stop exited with 1 in two runs of four. An open block that cannot end was blamed. When it recurred, the site had stopped within 2 ms of air time, just as its first map came. That is most likely [W2002](W2002-a-map-calls-off-a-sites-stop.md).
 
-**Test.** `ru.Serving.AStopWithAnAckBehindAnOpenBlockShowsThatItIsUnsafe` is marked.
+**Test.** `ru.Serving.AStopWithAnAckBehindAnOpenBlockShowsThatItIsUnsafe`.
+
+**Cost.** A site that cannot finish such an open block within the 250 ms of its stop exits with 1. The block then waits for its next start.

@@ -21,6 +21,12 @@ void SiteDrain::tick() {
   const bool left = duty_.has_left();
   if (left && is_removed() && run.phase() != Run::Phase::kFresh) mac_.dismiss_users();
   custody_.set_silent(left && is_removed());
+  // The exit status rests on this gauge, and the marks show neither strays nor the ACKs above them. A site
+  // that is joining stops before it sees the order.
+  if (custody_.is_all_safe()) {
+    const bool is_unsafe = (leaving || !run.is_serving()) && !custody_.has_handed_over();
+    context_.counters.set(node::Counter::unsafe_users, is_unsafe ? 1 : 0);
+  }
   context_.counters.set(node::Counter::draining, leaving && !left ? 1 : 0);
   context_.counters.set(node::Counter::out_of_service, left ? 1 : 0);
 }

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "ru/played_pool.h"
-#include "support/open_bug.h"
 
 namespace ranpool::ru {
 namespace {
@@ -261,13 +260,11 @@ TEST_F(Serving, AStopWithAnAckBehindAnOpenBlockShowsThatItIsUnsafe) {
   attempt(1);
   stage.host(kSite).duty(kSite).leave_to_stop();
   stage.run_for(millis(3));
-  const std::int64_t while_it_waits = counter(Counter::unsafe_users);
+  EXPECT_EQ(counter(Counter::unsafe_users), 1);
   cell.marks[kUser] = 2;
   say(Safe{{kUser, 2}});
   stage.run_for(millis(3));
   EXPECT_EQ(counter(Counter::unsafe_users), 0);
-  const test::OpenBug open_bug("T1655");
-  EXPECT_EQ(while_it_waits, 1);
 }
 
 TEST_F(Serving, ItDoesNotSealWhileTheUpperNodeIsSilent) {
