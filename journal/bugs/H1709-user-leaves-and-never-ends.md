@@ -1,15 +1,17 @@
 # H1709: a user that has left is never ended
 
-**Status:** open
+**Status:** mended
 
 **Found by** the search, at seed 173500838 of `--kinds faults,disasters,stale`.
 
 **How it showed.** In simulation with shared storage, two servers are cut off and removed by force. A site is cut off from its upper node, and reboots as that node crashes. A user that has left then gets no end. 293dc20d fails in the same way.
 
-**Cause.** Most likely the simulator ends the play too early. The user is an orphan from 0.219 s. At 0.714 s the restarted upper node takes its sites back, and the play ends before it has read this site's ledger. By reading, `Simulator::drained` trusts the `orphaned_users` gauges, and no node counts a site's orphans while that site moves. `has_ended` in the live launcher reads the same gauge.
+**Cause.** The simulator ended the play too early. The user is an orphan from 0.219 s. At 0.714 s the restarted upper node takes its sites back. `Simulator::drained` trusted the `orphaned_users` gauges, and no node counts a site's orphans while that site moves.
 
-The schedule was also simulated for 2.5 s, without its last surge. The user became an orphan at the same moment, the restarted node took it up at 0.715 s, and it had an unsettled end at 2.229 s. Why that took 2 s was not traced. The removed servers' leases of 0.9 s may explain part of it.
+**Fix.** A play goes on while the upper nodes hold fewer sites than there are, and ends only after two looks in a row. One look was tried first and failed, since a node that loses a site corrects `sites_held` only at its next tick.
 
-**Fix.** None has been tried. A play should not count as drained while a site is between upper nodes.
+The user now has an unsettled end at 2.229 s. Why that takes 2 s was not traced. `has_ended` in the live launcher reads the same gauge, and is unchanged. By reading, a live run that ends during such a move could also report a stuck user that is none. That was never seen.
 
-**Test.** `search.Search.AUserThatHasLeftIsEndedAfterCutsRebootsAndRemovals` is marked.
+**Test.** `search.Search.AUserThatHasLeftIsEndedAfterCutsRebootsAndRemovals`.
+
+**Cost.** A simulated play in which no upper node can take some site lasts up to 2 s longer.

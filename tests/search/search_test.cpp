@@ -417,7 +417,7 @@ void expect_open(const char* bug, const std::string& file, const std::string& sy
 }
 
 TEST(Search, AUserThatHasLeftIsEndedAfterCutsRebootsAndRemovals) {
-  expect_open("H1709", "user-leaves-and-never-ends.yaml", "left a user stuck (left, but never ended)");
+  expect_none_fails("user-leaves-and-never-ends.yaml", 0, 1);
 }
 
 TEST(Search, AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded) {

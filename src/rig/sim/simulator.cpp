@@ -25,6 +25,10 @@ constexpr Nanos kSettle = millis(5);
 constexpr Nanos kSettleRemoval = millis(150);
 constexpr Nanos kDrainPoll = millis(1);
 
+bool sites_can_move(const Scenario& scenario) {
+  return scenario.settings.uppers > 1 && scenario.simulation.shared_storage;
+}
+
 Scenario prepared(Scenario scenario) {
   scenario.mac = scenario.simulation.mac;
   check_simulable(scenario);
@@ -82,8 +86,7 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
   const auto add = [this](NodeId node) {
     // Dealt in turn, from the last lane: the first is the caller's, which also has the agenda.
     // Nodes that share storage share a lane.
-    const bool shares = node.kind() == NodeKind::kUpper && scenario_.settings.uppers > 1 &&
-                        scenario_.simulation.shared_storage;
+    const bool shares = node.kind() == NodeKind::kUpper && sites_can_move(scenario_);
     const int lane = crew_.lanes() - 1 - (shares ? 0 : static_cast<int>(states_.size()) % crew_.lanes());
     World world{scenario_, run_dir_, crew_.lane(lane), map_.add_client(node, crew_.lane(lane))};
     if (shares) world.storage = &storage_;
@@ -308,10 +311,28 @@ bool Simulator::drained() {
   return sites.blocks_created == sites.blocks_acked;
 }
 
+// Nobody counts its orphans meanwhile.
+bool Simulator::is_a_site_moving() {
+  std::int64_t held = 0;
+  bool has_upper = false;
+  for (int i = 0; i < scenario_.settings.uppers; ++i) {
+    if (!states_[NodeId::upper(i)].alive) continue;
+    has_upper = true;
+    held += counter(NodeId::upper(i), Counter::sites_held);
+  }
+  return sites_can_move(scenario_) && has_upper && held < scenario_.settings.sites;
+}
+
 RunFacts Simulator::finish() {
-  while (now() < quiet_from_ + (map_.has_a_site_out() ? kSettleRemoval : kSettle) ||
-         (!drained() && now() < quiet_from_ + kDrainLimit))
-    run_until(now() + kDrainPoll);
+  for (bool was_drained = false;; run_until(now() + kDrainPoll)) {
+    // Two looks, since an upper node that loses a site says so only at its next tick.
+    const bool is_drained = drained() && !is_a_site_moving();
+    const bool stays_drained =
+        (std::exchange(was_drained, is_drained) || !sites_can_move(scenario_)) && is_drained;
+    if (now() >= quiet_from_ + (map_.has_a_site_out() ? kSettleRemoval : kSettle) &&
+        (stays_drained || now() >= quiet_from_ + kDrainLimit))
+      break;
+  }
 
   const protocol::Settings& settings = scenario_.settings;
   facts_.drained = drained();

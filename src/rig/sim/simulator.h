@@ -96,6 +96,7 @@ class Simulator final : private Actor {
   Fault* last_fault(NodeId node, bool (*is_one)(Event::Action));
   void note_busy_time();
   bool drained();
+  bool is_a_site_moving();
 
   Scenario scenario_;
   std::filesystem::path run_dir_;
