@@ -1,6 +1,6 @@
 """A site that was drained or removed needs nothing more of any server, and keeps nothing on one."""
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, open_bug
 
 
 def restart_pool_without_a_removed_site(pool: Pool) -> None:
@@ -28,6 +28,18 @@ class AbsentSites(FaultTest):
         pool.expect("no user waits", lambda: not pool.upper.metric("orphaned_users"))
         pool.allow(1.1, pool.alarms)
         self.assertEqual(pool.judge().unsettled_ends(), [])
+
+    @open_bug("H1904")
+    def test_spooled_blocks_come_after_a_blackout_while_their_site_stays_off(self) -> None:
+        pool = self.serving(Pool())
+        pool.leave_blocks_waiting()
+        pool.power_off(pool.site, *pool.servers)
+        pool.start(*pool.servers, pool.upper)
+        pool.until("it has its turn", lambda: pool.upper.metric("sites_held"))
+        have_come = pool.allow(0.5, lambda: not pool.ledger().missing())
+        pool.start(pool.site)
+        pool.until("they come once the site runs", lambda: not pool.ledger().missing())
+        self.assertTrue(have_come, "they waited for their site")
 
     def test_removed_site_is_added_again_beside_a_drained_server(self) -> None:
         pool = self.serving(Pool(sites=2, etcd=True))
