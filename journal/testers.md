@@ -19,10 +19,29 @@ Each tester was a model that had written none of the code. It had the brief, the
 | c8eddc58 | The clients' record | 19 runs. Four had a stricter checker, which found the site and both holders destroyed, and a page, for each of 106 lost blocks | 1 outage |
 | c8eddc58 | The operator's tools | 6 sequences with upgrades, 11 directed plays and 9 files | 2 wrong answers, 1 bad input and 1 wait |
 | c8eddc58 | Clients | It only read the code | None |
+| dcb76a93 | The clients' record | 197 runs with 1.42 million ACKs, which were five seeds or more of each of 36 mixes. 169 were clean. The CPUs were swamped, so 38 had under 1,000 ACKs, and lateness was not judged | 2 wrong answers, 1 false page and 1 outage |
+| dcb76a93 | The operator's tools, and the fixes of stops and inputs | 26 random sequences, of which 24 held. 18 were upgrades. About 200 starts and stops with failed opens or slow syncs, and 45 directed plays | 1 loss, 1 hole, 1 wrong answer, 1 hang, 1 false page and 1 untrue step |
+| dcb76a93 | Clients | 12 random runs of a `Receiver`, 19 configurations of a DU, 16,000 spoilt PDUs and 1.2 million decodings. It did not run OCUDU | 1 loss, 4 wrong answers, 1 hang and 1 untrue sentence |
 
 ## Searches
 
 On 06b48cf7, none of 30,000 fresh `ledger` schedules failed. One of 600 surges did (T2), and two of 2,800 schedules of the other kinds. Those are H1709, and seed 173500463, which leaves a site of one-core servers without uplink and resembles H54.
+
+On dcb76a93, 2 of 70,000 fresh `ledger` schedules failed, from seed 500000000. Each handed over a block after a settled end. Seed 500023154 led to the hidden loss [L2410](bugs/L2410-backup-lacks-a-server.md), and 500025228 is a way to W415. Of 3,500 surges from seed 510000000, two with a crash broke promise 5.
+
+## The record check on dcb76a93
+
+It saw no corrupted, repeated or misordered block, and no wrong slot. Its checker excused 4,533 blocks whose three copies had all been destroyed, and 16,050 that a restore had rolled back, and it required a page for the site of each. It found all 19 errors that were planted in one record. In two other records it missed a planted loss, which other checks flagged in the one that was examined.
+
+| Runs that failed | Cause |
+| --- | --- |
+| 5 | W2500, W2501 and W1621 |
+| 6 | They match W1621 or W1310 |
+| 7 | The tester's harness, or a documented exit with 3 |
+| 4 | A few blocks were still held, probably ones that the MAC had dropped. Every acknowledged block was delivered |
+| 3 | Acknowledged blocks waited behind an open one (H1200) |
+| 1 | A loss with a page, when every copy was destroyed ([L2503](bugs/L2503-orphans-lost-with-every-disk.md)) |
+| 2 | H2502, and a second cause of W2500 |
 
 ## The seven runs on 66288b8d
 
@@ -51,6 +70,7 @@ None of these showed a lost block, but for the last item. They have no bug file.
 - Three of 25,926 right blocks with a CRC of zeros did not pass in four redundancy versions. Their limited buffers were only 40 bytes larger than they were.
 - On 66288b8d, the checker excused 52 lost blocks, since their site had rebooted and two domains had been harmed within a second. That is looser than the promise, and nobody audited them.
 - On c8eddc58, a page stood with no loss in four load runs. Once, after a blackout, a page awaited two servers that had been drained and removed.
+- On dcb76a93, an upper node with a `Receiver` that throws exited with 1 in two runs that lost nothing. One of the operator's sequences raised two pages with no loss, and resembles W2601. Three CRCs failed at 45 dB, probably since the tester's UCI left a code rate over 0.95.
 
 ## Flaky tests
 
