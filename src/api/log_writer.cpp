@@ -89,11 +89,14 @@ class Ledgers {
 };
 
 /// Those for which a node has gone on from this log. An import may have given it any other site's cursors
-/// too.
+/// too, so cursors count only until a node has.
 std::set<int> served_sites(const std::map<int, std::vector<upper::Entry>>& ledgers) {
   std::set<int> sites;
   for (const auto& [site, entries] : ledgers) {
     if (std::ranges::any_of(entries, upper::shows_turn)) sites.insert(site);
+  }
+  if (sites.empty()) {
+    for (const auto& [site, entries] : ledgers) sites.insert(site);
   }
   return sites;
 }

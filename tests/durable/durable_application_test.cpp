@@ -496,6 +496,26 @@ TEST_F(Durable, ImportsCursorsOnce) {
   EXPECT_EQ(counter.restored, 4);
 }
 
+// H2700
+TEST_F(Durable, RefusesALogThatWasImportedOnlyForOtherSitesAndLeavesItToItsNode) {
+  const Network network{.sites = 3, .carriers_per_site = 1, .users_per_carrier = 2, .epoch = 7};
+  const std::vector<upper::StoredCursor> cursors{{0, 4}};
+  DurableApplication::import(folder, network, cursors, durable::bytes_of(Seq{4}));
+  {
+    Counter other;
+    DurableApplication mistaken(folder, other);
+    EXPECT_THAT([&] { start(mistaken, 1); },
+                ThrowsMessage<InputError>(HasSubstr("that of site-0, and not of site-1")));
+    EXPECT_NE(other.restored, 4);
+  }
+  Counter own;
+  DurableApplication application(folder, own);
+  application.claim(0);
+  // The node's other site, which had no cursor.
+  EXPECT_THAT(start(application, 2), ElementsAre());
+  EXPECT_EQ(own.restored, 4);
+}
+
 TEST_F(Durable, ImportsCursorsOnceForEachSiteOfASharedFolder) {
   const Network network{.sites = 2, .carriers_per_site = 1, .users_per_carrier = 2, .epoch = 7};
   const std::vector<upper::StoredCursor> cursors{{0, 4}, {2, 9}};
