@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 #include <cmath>
 #include <new>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "nr/coding/decoder.h"
@@ -40,6 +41,7 @@ class LdpcPhy final : public Phy {
   LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder, bool is_trusted)
       : config_(config),
         witness_(decoder && !is_trusted ? std::make_unique<nr::BuiltInDecoder>() : nullptr),
+        claimed_(witness_ ? nr::kMaxTransportBlockBits / 8 + 64 : 0),
         decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
         receiver_({.antennas = kMaxStreams, .transmissions = kMaxTransmissions}) {}
 
@@ -63,23 +65,24 @@ class LdpcPhy final : public Phy {
       receptions[at] = {&own.equaliser(), &own.format, &grids.emplace_back(decoding.receptions[at])};
       memory += own.bytes;
     }
-    const auto passes_in = [&](nr::CodeBlockDecoder& decoder, bool is_patient) {
+    const auto passes_in = [&](nr::CodeBlockDecoder& decoder, bool is_patient, MutableBytes into) {
       const nr::DecodeOptions options{.max_iterations = is_patient ? kMaxIterations : config_.max_iterations,
                                       .needs_parity = decoding.needs_parity};
       const std::span heard = std::span(receptions).first(decoding.reception_count);
-      return receiver_.decode(heard, code_block, decoder, options, block, decoding.has_longer_check).passed;
-    };
-    // A CRC holds for any block that was ever sent, so it cannot show that a plugged-in decoder has returned
-    // this one. The last code block has the CRC of the whole, and so vouches for the others.
-    const bool needs_witness = witness_ && !decoding.has_longer_check && code_block + 1 == format.code_blocks;
-    const auto is_witnessed = [&] {
-      const Bytes own = block.subspan(code_block * segment, segment);
-      const boost::container::static_vector<std::uint8_t, nr::kMaxCodeBlockBits / 8> claimed(own.begin(),
-                                                                                             own.end());
-      return passes_in(*witness_, /*is_patient=*/true) && std::ranges::equal(claimed, own);
+      return receiver_.decode(heard, code_block, decoder, options, into, decoding.has_longer_check).passed;
     };
     const auto passes = [&] {
-      return passes_in(*decoder_, decoding.is_patient) && (!needs_witness || is_witnessed());
+      if (!witness_) return passes_in(*decoder_, decoding.is_patient, block);
+      const MutableBytes whole = std::span(claimed_).first(block.size());
+      if (!passes_in(*decoder_, decoding.is_patient, whole)) return false;
+      const Bytes claimed = whole.subspan(code_block * segment, segment);
+      const MutableBytes own = block.subspan(code_block * segment, segment);
+      // A CRC holds for any block that was ever sent, so it cannot show that a plugged-in decoder has
+      // returned this one. The last code block has the CRC of the whole, and so vouches for the others.
+      if (!decoding.has_longer_check && code_block + 1 == format.code_blocks)
+        return passes_in(*witness_, /*is_patient=*/true, block) && std::ranges::equal(claimed, own);
+      std::ranges::copy(claimed, own.begin());
+      return true;
     };
     // A lone code block has the estimates to itself, so it may make them again.
     const auto finds_false_antenna = [&] {
@@ -148,6 +151,8 @@ class LdpcPhy final : public Phy {
 
   Config config_;
   std::unique_ptr<nr::CodeBlockDecoder> witness_;  ///< only beside a plugged-in decoder
+  /// What that one writes to. In the block itself, it could overwrite code blocks that have passed.
+  std::vector<std::uint8_t> claimed_;
   std::unique_ptr<nr::CodeBlockDecoder> decoder_;
   nr::PuschReceiver receiver_;
   PdschEncoder encoder_;

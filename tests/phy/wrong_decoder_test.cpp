@@ -70,5 +70,48 @@ TEST(WrongDecoder, CannotPassAnotherBlockThoughItsCrcHolds) {
   }
 }
 
+/// The same with one buffer for a whole block, all of which it hands back after a failure.
+struct RepeatsAWholeBlock final : nr::CodeBlockDecoder {
+  nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
+                          std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& options,
+                          MutableBytes block) override {
+    last.resize(block.size());
+    const std::size_t at = code_block * format.segment_bytes();
+    if (!fails && right.decode(format, code_block, transmissions, options, last).passed) {
+      std::copy_n(&last[at], format.segment_bytes(), &block[at]);
+    } else {
+      std::ranges::copy(last, block.begin());
+    }
+    return {.passed = true};
+  }
+
+  nr::BuiltInDecoder right;
+  std::vector<std::uint8_t> last;
+  bool fails = false;
+};
+
+// W2701
+TEST(WrongDecoder, CannotOverwriteACodeBlockThatAnotherCoreHasPassed) {
+  auto owned = std::make_unique<RepeatsAWholeBlock>();
+  RepeatsAWholeBlock& decoder = *owned;
+  const auto core = make_ldpc_phy({}, std::move(owned));
+  const auto other_core = make_ldpc_phy({}, std::make_unique<RepeatsAWholeBlock>());
+  PhyLink link;
+  const auto passes_with_last_on = [&](Phy& phy) {
+    link.start(100, 20);
+    link.send(30);
+    Decoding& decoding = link.decoding();
+    const int last = decoding.receptions[0].pusch.code_blocks() - 1;
+    core->prepare(decoding);
+    phy.decode(decoding, last);
+    for (int code_block = 0; code_block < last; ++code_block) core->decode(decoding, code_block);
+    return core->finish(decoding);
+  };
+  EXPECT_TRUE(passes_with_last_on(*other_core) && link.intact());
+  EXPECT_TRUE(passes_with_last_on(*core) && link.intact());
+  decoder.fails = true;
+  EXPECT_FALSE(passes_with_last_on(*other_core));
+}
+
 }  // namespace
 }  // namespace ranpool::phy
