@@ -13,15 +13,20 @@
 #include <array>
 #include <cstring>
 #include <memory>
+#include <system_error>
 
 namespace ranpool::live {
 namespace {
 
-/// What `pick` makes of the first of the kernel's entries of this family that it likes.
+/// What `pick` makes of the first of the kernel's entries of this family that it likes. If the kernel cannot
+/// be asked, that is nothing, unless it `must_know`.
 template <typename Pick>
-std::invoke_result_t<Pick, const ifaddrs&> first_of(int family, Pick pick) {
+std::invoke_result_t<Pick, const ifaddrs&> first_of(int family, Pick pick, bool must_know = false) {
   ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return {};
+  if (getifaddrs(&first) != 0) {
+    if (must_know) throw std::system_error(errno, std::generic_category(), "cannot look at its network card");
+    return {};
+  }
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
   for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
     // A tunnel's link has no address.
@@ -83,13 +88,14 @@ std::optional<Interface> Interface::towards(Address address) {
 }
 
 std::optional<Card::Reading> Interface::read() {
-  return first_of(AF_PACKET, [&](const ifaddrs& one) -> std::optional<Reading> {
+  const auto reading = [&](const ifaddrs& one) -> std::optional<Reading> {
     if (one.ifa_name != name_ || one.ifa_data == nullptr) return {};
     const auto& counts = *static_cast<const rtnl_link_stats*>(one.ifa_data);
     return Reading{(one.ifa_flags & IFF_RUNNING) != 0,
                    counts.rx_dropped + counts.rx_missed_errors + counts.tx_dropped,
                    counts.rx_errors + counts.tx_errors};
-  });
+  };
+  return first_of(AF_PACKET, reading, /*must_know=*/true);
 }
 
 std::string Interface::describe() const { return fmt::format("the kernel's {}", name_); }

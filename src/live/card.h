@@ -18,7 +18,7 @@ class Card {
   };
 
   virtual ~Card() = default;
-  /// Nothing if the card does not answer.
+  /// Nothing if the card does not answer. Throws std::system_error if it cannot be asked.
   virtual std::optional<Reading> read() = 0;
   /// Whether it has gone or been reset, so that only new ports can use it or one that takes its place.
   virtual bool is_lost() const { return false; }

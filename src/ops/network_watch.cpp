@@ -32,11 +32,17 @@ std::string ends_of(const std::vector<PathProbe::Path>& paths, PathProbe::Fault 
   return fmt::to_string(fmt::join(parts, " and "));
 }
 
+std::optional<live::Card::Reading> first_reading(live::Card* card) try {
+  return card != nullptr ? card->read() : std::nullopt;
+} catch (const std::system_error&) {
+  return std::nullopt;  // the first look tells of it
+}
+
 }  // namespace
 
 NetworkWatch::NetworkWatch(Subject subject)
     : subject_(std::move(subject)),
-      card_(subject_.card != nullptr ? subject_.card->read() : std::nullopt),
+      card_(first_reading(subject_.card)),
       heard_(total(Counter::fresh_datagrams)),
       unusable_(total(Counter::rejected_datagrams) + total(Counter::other_vlan_frames)) {
   for (const Counter gauge :
@@ -60,7 +66,15 @@ std::vector<Notice> NetworkWatch::look(bool running) {
 void NetworkWatch::look_at_card() {
   if (const std::string text = subject_.card->describe(); std::exchange(card_text_, text) != text)
     tell(info, "uses " + text);
-  const std::optional<live::Card::Reading> now = subject_.card->read();
+  std::optional<live::Card::Reading> now;
+  try {
+    now = subject_.card->read();
+    told_of_card_ = false;
+  } catch (const std::system_error& error) {
+    // That says nothing of the link. One that goes meanwhile shows as silence.
+    if (!std::exchange(told_of_card_, true)) tell(err, error.what());
+    return;
+  }
   const bool down = !now || !now->has_link;
   if (change(Counter::link_down, down ? 1 : 0))
     tell(down ? err : info, down ? "its network card has no link" : "its network card has a link again");

@@ -59,6 +59,7 @@ class NetworkWatch {
   std::int64_t overflows_ = 0;
   std::int64_t heard_ = 0;
   std::int64_t unusable_ = 0;  ///< when it last heard somebody
+  bool told_of_card_ = false;
   bool told_of_groups_ = false;
   int silent_looks_ = 0;
   std::map<live::PathProbe::Fault, std::size_t> paths_told_;

@@ -1,6 +1,7 @@
 // Probes and the watch over a network in memory, and the checks before a start.
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <deque>
 
@@ -193,6 +194,28 @@ TEST_F(Watching, AForgedProbeIsLeftForTheNodeToReject) {
   ASSERT_THAT(waiting, testing::Not(IsEmpty()));
   waiting.back().back() ^= 1;
   EXPECT_EQ(hosts[0].probe->receive().size(), 1);
+}
+
+// W2702
+TEST(Watch, ANodeWithoutDescriptorsSaysThatAndNotThatItsCardHasNoLink) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers need descriptors of their own";
+#endif
+  live::Interface card = live::Interface::with(live::Address::parse("127.0.0.1:1").value()).value();
+  node::Counters counters;
+  NetworkWatch watch({.first = kNodes[0], .counters = &counters, .all_counters = {&counters}, .card = &card});
+  watch.look(false);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const std::vector<Notice> first = watch.look(false);
+  const std::vector<Notice> second = watch.look(false);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_THAT(first, ElementsAre(testing::Field(&Notice::text, HasSubstr("Too many open files"))));
+  EXPECT_THAT(second, IsEmpty());
+  EXPECT_EQ(counters.get(Counter::link_down), 0);
+  EXPECT_THAT(watch.look(false), IsEmpty());
 }
 
 TEST(Multicast, ABaseWhoseGroupsOrPortsRunIntoOthersIsRefused) {
