@@ -5,8 +5,9 @@
 #include "cli/pool_folder.h"
 #include "daemon/key_survey.h"
 #include "live/system.h"
-#include "membership/pool_map.h"
+#include "membership/map_store.h"
 #include "ops/key_files.h"
+#include "ops/key_withdrawals.h"
 
 namespace ranpool::cli {
 namespace {
@@ -64,16 +65,52 @@ void change(const Options& options, const std::function<void(ops::KeyFile&)>& al
              options.keys.string());
 }
 
+/// Adds the file's rotation to the pool's records, and what the folder's has to etcd's. Returns whether any
+/// has taken it.
+bool record_rotation(const Options& options, const Pool& pool, const ops::KeyFile& master) {
+  ops::KeyWithdrawals known(pool.settings.epoch);
+  if (master.previous) known.note({.key = master.key, .previous = master.previous});
+  bool is_recorded = false;
+  for (const auto& store : membership::open_withdrawal_stores(options.folder)) {
+    try {
+      membership::MapStore::Stored stored;
+      do {
+        stored = store->read({});
+        known.merge(stored.text.value_or(""));
+      } while (known.text() != stored.text.value_or("") && !store->replace(stored, known.text(), {}));
+      is_recorded = true;
+    } catch (const std::runtime_error& error) {
+      fmt::print("The old key is not recorded in {}: {}. Run this step again when that is mended.\n",
+                 store->name(), error.what());
+    }
+  }
+  return is_recorded;
+}
+
+bool asks_a_holder_of_master(const Options& options, const Pool& pool) {
+  // Every node that is asked lacks a key that was never made.
+  const auto asked = daemon::nodes_without_keys({}, options.folder, pool.settings, pool.book,
+                                                nodes_named(options.without, pool));
+  return std::ranges::any_of(asked, [&](const auto& node) { return pool.settings.has_master(node.first); });
+}
+
 void rotate(const Options& options, KeyStep step) {
   const Pool pool(options.folder, Pool::Store::kMayBeAway);
   change(options, [&](ops::KeyFile& master) {
     const ops::KeyFile before = master;
     ops::take_step(master, step);
-    if (step == KeyStep::kStage || master == before || has_reached_all(options, pool, before)) return;
-    throw InputError(
-        fmt::format("this step would cut off the nodes that lack version {} of the keys. Copy "
-                    "their files to them, or name them with --without",
-                    before.version));
+    if (step == KeyStep::kStage) return;
+    if (master != before && !has_reached_all(options, pool, before)) {
+      throw InputError(
+          fmt::format("this step would cut off the nodes that lack version {} of the keys. Copy "
+                      "their files to them, or name them with --without",
+                      before.version));
+    }
+    // The file now forgets the old key, and in a stopped pool no node has seen the two together.
+    if (step == KeyStep::kRetire && !record_rotation(options, pool, before) && master != before &&
+        !asks_a_holder_of_master(options, pool))
+      throw InputError(
+          "nothing has recorded the old key, so a start with an old `master` would let it back in");
   });
 }
 

@@ -5,7 +5,7 @@ import shutil
 import socketserver
 import threading
 
-from harness import FaultTest, Node, Pool, now, ranpool
+from harness import FaultTest, Node, Pool, now, open_bug, ranpool
 from harness.growth import apply, expect_all_served, join, wanted
 from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys, rejected
 from harness.tools import REFUSED
@@ -344,6 +344,57 @@ class KeyChanges(FaultTest):
         pool.start()
         pool.expect_service(50, pool.site)
         self.expect_unheard(pool, stolen)
+
+    def stopped_pool(self) -> tuple[Pool, str]:
+        """And the option that passes over all its nodes."""
+        pool = self.with_own_keys(Pool(servers=2, etcd=True))
+        pool.stop(*pool.nodes)
+        return pool, "--without=" + ",".join(node.name for node in pool.nodes)
+
+    def expect_old_master_refused(self, pool: Pool) -> None:
+        """The nodes have not been given the rotated keys yet."""
+        server = pool.servers[0]
+        old_master = file_of(server).read_text()
+        copy_to(*pool.nodes)
+        pool.start()
+        pool.expect_service()
+        pool.stop(server)
+        file_of(server).write_text(old_master)
+        pool.start(server)
+        pool.expect("it refuses the old key", lambda: server.metrics() and server.metric("key_file_refused"))
+
+    def test_key_that_was_rotated_in_a_stopped_pool_stays_refused(self) -> None:
+        pool, without = self.stopped_pool()
+        for _ in range(2):
+            keys(pool, "stage")
+            keys(pool, "switch", without)
+            keys(pool, "retire", without)
+        self.expect_old_master_refused(pool)
+
+    def test_key_of_a_stopped_pool_is_not_retired_without_a_record(self) -> None:
+        pool, without = self.stopped_pool()
+        assert pool.etcd
+        keys(pool, "stage")
+        keys(pool, "switch", without)
+        pool.etcd.stop()
+        (pool.folder / "withdrawn-keys.txt").mkdir()
+        self.assertIn("nothing has recorded", keys(pool, "retire", without, check=False).output)
+        (pool.folder / "withdrawn-keys.txt").rmdir()
+        self.assertIn("Run this step again", keys(pool, "retire", without).output)
+        pool.etcd.start()
+        pool.expect("it is recorded", lambda: "not recorded" not in keys(pool, "retire", without).output)
+        self.expect_old_master_refused(pool)
+
+    @open_bug("S2800")
+    def test_key_that_an_earlier_release_retired_stays_refused(self) -> None:
+        pool, _ = self.stopped_pool()
+        # All that a rotation under 0.7.0 leaves behind.
+        shutil.rmtree(KEYS)
+        KEYS.mkdir(0o700)
+        (KEYS / "master").touch(0o600)
+        (KEYS / "master").write_text(f"key {'5a' * 16}\nversion 3\n")
+        ranpool("keygen", "--sites", 1, "--out", KEYS)
+        self.expect_old_master_refused(pool)
 
     def test_revocation_from_an_older_copy_of_the_keys_undoes_none(self) -> None:
         pool = self.with_own_keys(Pool(servers=2, sites=3))

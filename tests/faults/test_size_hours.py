@@ -5,6 +5,7 @@ from harness.tools import size, write
 
 NUMBERED = "site,cell,cell_id,bandwidth_mhz\nA,1,2,100\nA,2,1,10\n"
 WITH_IDS = "site,site_id,bandwidth_mhz\nA,1,100\nB,3,10\n"
+MAY_BE_MERGED = "that cell's or the whole site's"
 
 
 def load_of(sheet: str, columns: str, *keys: str, under_header: str = "", saved: bool = False) -> str:
@@ -44,15 +45,25 @@ class SizeHours(FaultTest):
         self.assertIn("if it is a total", load_of(WITH_IDS, "site", "A", "B", ""))
 
     def test_hours_with_merged_cells(self) -> None:
-        self.assertIn(
-            "that cell's or the whole site's",
-            load_of(NUMBERED, "site,cell", "A,", under_header="A,1,0,60%,1%\n"),
+        self.assertIn(MAY_BE_MERGED, load_of(NUMBERED, "site,cell", "A,", under_header="A,1,0,60%,1%\n"))
+        first = "".join(f"A,,{hour},1%,1%\n" for hour in range(24))
+        self.assertEqual(
+            load_of(NUMBERED, "site,cell", "A,1", under_header=first),
+            load_of(NUMBERED, "site,cell", "A,1", "A,2"),
         )
-        self.assertNotIn("the whole site's", load_of(NUMBERED, "site,cell", "A,1", "A,"))
 
     def test_hours_with_cells_merged_over_days(self) -> None:
-        refusal = "that cell's or the whole site's"
-        self.assertIn(refusal, load_of(NUMBERED, "site,cell", "A,1", "A,", "A,2", "A,"))
-        self.assertIn(refusal, load_of(NUMBERED, "site,cell,day", "A,1,Mon", "A,,Tue"))
-        self.assertNotIn(refusal, load_of(NUMBERED, "site,cell,day", "A,1,Mon", "A,,Mon"))
-        self.assertNotIn(refusal, load_of(NUMBERED, "site,cell,gb", "A,1,5", "A,2,6", "A,,11"))
+        self.assertIn(MAY_BE_MERGED, load_of(NUMBERED, "site,cell", "A,1", "A,", "A,2", "A,"))
+        self.assertIn(MAY_BE_MERGED, load_of(NUMBERED, "site,cell,day", "A,1,Mon", "A,,Tue"))
+
+    def test_hours_with_one_cell_of_two_merged(self) -> None:
+        for rows in (("A,1,Mon", "A,,Tue", "A,2,Tue"), ("A,2,Tue", "A,1,Mon", "A,,Tue")):
+            self.assertIn(MAY_BE_MERGED, load_of(NUMBERED, "site,cell,day", *rows))
+        self.assertIn(MAY_BE_MERGED, load_of(NUMBERED, "site,cell", "A,1", "A,"))
+
+    def test_hours_with_a_cell_merged_over_sites(self) -> None:
+        sheet = "site,cell,prbs\nA,1,51\nA,2,24\nB,1,51\nB,3,24\n"
+        self.assertIn(MAY_BE_MERGED, load_of(sheet, "site,cell", "A,1", "B,"))
+        self.assertEqual(
+            load_of(sheet, "site,cell", "A,2", "B,"), load_of(sheet, "site,cell", "A,2", "B,1", "B,3")
+        )

@@ -1,11 +1,9 @@
 #include <fmt/format.h>
 
-#include <bitset>
 #include <cmath>
 #include <map>
 #include <numeric>
 #include <sstream>
-#include <utility>
 
 #include "base/error.h"
 #include "config/caseless.h"
@@ -111,9 +109,10 @@ class HourlyCsv {
       const std::optional<int> hour = config::hour_of_day(field(Column::kBusyHour));
       if (!hour) fail(Column::kBusyHour, config::kNotAnHour);
       const std::array row = {utilisation(Column::kUplink), utilisation(Column::kDownlink)};
+      const Label cell_above = last_cell_;
       take_site(*hour);
       refuse_unread_cell();
-      note_cell(*hour);
+      refuse_merged_cell(cell_above);
       for (const CarrierId id : carriers()) {
         std::optional<Hours>& hours = loads.carriers[id];
         if (!hours) hours = unread;
@@ -121,7 +120,6 @@ class HourlyCsv {
         known = {std::max(known[0], row[0]), std::max(known[1], row[1])};
       }
     }
-    refuse_merged_cells();
     int count = 0;
     for (CarrierId id = 0; id < loads.carriers.size(); ++id) {
       const std::optional<Hours>& hours = loads.carriers[id];
@@ -185,51 +183,13 @@ class HourlyCsv {
     }
   }
 
-  void note_cell(int hour) {
-    const std::optional<CarrierId> above = std::exchange(last_named_, std::nullopt);
-    const std::vector<std::string> unread_above = std::exchange(last_unread_, unread_values());
-    if (!cell_label().empty()) {
-      last_named_ = carriers().front();
-      named_[*last_named_].hours.set(hour);
-    } else if (above && scenario_.settings.site_of_carrier(*above) == site_ && carriers().size() > 1) {
-      named_[*above].above_a_blank.set(hour);
-      named_[*above].differs_from_a_blank |= unread_above != last_unread_;
-    }
-  }
-
-  std::vector<std::string> unread_values() const {
-    std::vector<std::string> values;
-    for (const auto& [place, heading] : unread_) values.emplace_back(csv_.field(place));
-    return values;
-  }
-
-  /// A name that is merged over its hours or its days leaves rows that look like the whole site's. A site's
-  /// own row comes once an hour, below its cells. Below a lone cell, only another column can tell of days.
-  bool may_be_merged(CarrierId id) const {
-    const NamedCell& cell = named_.at(id);
-    if (cell.above_a_blank.none()) return false;
-    if (!cell.hours.all()) return true;
-    const int carriers = scenario_.settings.carriers_per_site;
-    const int first = scenario_.settings.site_of_carrier(id) * carriers;
-    bool is_lone = true;
-    for (auto other = named_.lower_bound(first);
-         other != named_.end() && std::cmp_less(other->first, first + carriers); ++other) {
-      if (other->first == id) continue;
-      if ((other->second.above_a_blank & cell.above_a_blank).any()) return true;
-      is_lone = false;
-    }
-    return is_lone && cell.differs_from_a_blank;
-  }
-
-  void refuse_merged_cells() const {
-    for (const auto& [id, named] : named_) {
-      if (!may_be_merged(id)) continue;
-      throw InputError(fmt::format(
-          "{}: the rows without a cell under cell {} of {} may be that cell's or the whole site's: name "
-          "each row's cell, or put the site's rows first",
-          name_, text::quote(scenario_.cell_name(id)),
-          text::quote(scenario_.site_name(scenario_.settings.site_of_carrier(id)))));
-    }
+  /// A merged name is saved only in its first row, and nothing tells the next one from a whole site's.
+  void refuse_merged_cell(const Label& above) const {
+    if (above.empty() || !cell_label().empty() || carriers().size() == 1 || cells_[site_].find(above).empty())
+      return;
+    csv_.fail(
+        "the row has no cell and is right below a cell, so it may be that cell's or the whole site's: name "
+        "each row's cell, or put all rows that are for whole sites at the top of the table");
   }
 
   static std::string_view name_of(Column column) {
@@ -305,12 +265,6 @@ class HourlyCsv {
     return ids;
   }
 
-  struct NamedCell {
-    std::bitset<std::tuple_size_v<Hours>> hours;
-    std::bitset<std::tuple_size_v<Hours>> above_a_blank;  ///< by that row's hour
-    bool differs_from_a_blank = false;                    ///< in a column that is left out
-  };
-
   const Scenario& scenario_;
   std::string name_;
   std::istringstream in_;
@@ -320,9 +274,6 @@ class HourlyCsv {
   Roll sites_;
   std::vector<Roll> cells_;  ///< by site
   int site_ = -1;            ///< of the row
-  std::map<CarrierId, NamedCell> named_;
-  std::optional<CarrierId> last_named_;
-  std::vector<std::string> last_unread_;
   Label last_site_;
   Label last_cell_;
   int last_hour_ = 0;
