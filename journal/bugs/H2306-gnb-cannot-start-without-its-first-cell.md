@@ -10,6 +10,6 @@
 
 **Fix.** The manual says how cells are numbered. The connector passes over vacant carriers.
 
-**Test.** `du.OcuduCarriers.PassOverThoseOfRemovedCells` covers the new function alone. The four changed lines of `integrations/ocudu/pool.cpp` were not built against OCUDU, whose sources were not at hand.
+**Test.** `du.OcuduCarriers.PassOverThoseOfRemovedCells` covers the new function alone. A model compiled the connector's `integrations/ocudu/pool.cpp` against OCUDU 28e9092 with `-fsyntax-only`, and did not link or run it.
 
 **Cost.** None.

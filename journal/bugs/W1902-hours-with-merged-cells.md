@@ -13,3 +13,5 @@
 **Test.** `faults.hours_with_merged_cells`. With the fix undone, it failed, since the table was accepted and the cell's 60% counted for the whole site.
 
 **Cost.** A table that raises a few hours of one cell must put those rows after the site's.
+
+The rule of W2801 has since replaced this one.

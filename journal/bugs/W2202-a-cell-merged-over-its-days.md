@@ -13,3 +13,5 @@
 **Test.** `faults.hours_with_cells_merged_over_days` and `inventory.Cells.TotalsAreNoSitesAndNoSiteIsDroppedOrMerged`.
 
 **Cost.** A table of those two shapes that does mean the whole site must put the site's rows first.
+
+The rule of W2801 has since replaced this one.
