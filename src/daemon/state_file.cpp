@@ -71,7 +71,28 @@ bool has_served(const PartTable& table) {
   return false;
 }
 
-Found look_at(const fs::path& path, live::WallNanos epoch) {
+bool may_be_replaced(const live::Descriptor& file) {
+  return !has_served(PartTable(file)) && !is_open_elsewhere(file);
+}
+
+/// The surviving memory that is there was laid out for another configuration.
+bool has_other_size(const PartTable& table, const Role& role, const Need& need) {
+  const auto found = table.find(need.node, need.part);
+  return need.part == Part::kSurviving && found && found->size != need.size &&
+         found->size != role.released_surviving_bytes(need.node) &&
+         !role.describes_itself(need.node, table.read(need.node, need.part));
+}
+
+/// The first whose node cannot go on from what is there.
+const Need* find_misfit(const PartTable& table, const Role& role, std::span<const Need> needs) {
+  // An upper node's follows the pool's size, up or down, and what counts of it is with its application.
+  const auto found = std::ranges::find_if(needs, [&](const Need& need) {
+    return has_other_size(table, role, need) && need.node.kind() != NodeKind::kUpper;
+  });
+  return found == needs.end() ? nullptr : &*found;
+}
+
+Found look_at(const fs::path& path, live::WallNanos epoch, const Role& role, std::span<const Need> needs) {
   const live::Descriptor file = open_if_there(path);
   if (file.number() < 0 || fs::file_size(path) == 0) return {};
   const Stamp theirs = Stamp::of(file);
@@ -81,7 +102,7 @@ Found look_at(const fs::path& path, live::WallNanos epoch) {
   if (theirs.format != kReleasedFormats[0] && theirs.boot != ours.boot)
     return {.stale = "before the host's last boot"};
   if (theirs.epoch != ours.epoch) {
-    if (theirs.format == ours.format && !has_served(PartTable(file)) && !is_open_elsewhere(file))
+    if (theirs.format == ours.format && may_be_replaced(file))
       return {.stale = "a pool with another epoch_ns"};
     // It may hold the last copy of a block, and this start may be the mistake.
     throw InputError(fmt::format(
@@ -93,6 +114,8 @@ Found look_at(const fs::path& path, live::WallNanos epoch) {
   if (theirs.format != ours.format)
     throw InputError(path.string() +
                      " is of a later release: run that, or remove the file, which is as a reboot");
+  if (find_misfit(PartTable(file), role, needs) != nullptr && may_be_replaced(file))
+    return {.stale = "a start with other sizes"};
   return {.usable = true};
 }
 
@@ -106,24 +129,14 @@ std::vector<Need> needs_of(const Role& role, const live::AddressBook& book) {
   return needs;
 }
 
-/// The surviving memory that is there was laid out for another configuration.
-bool has_other_size(const PartTable& table, const Role& role, const Need& need) {
-  const auto found = table.find(need.node, need.part);
-  return need.part == Part::kSurviving && found && found->size != need.size &&
-         found->size != role.released_surviving_bytes(need.node) &&
-         !role.describes_itself(need.node, table.read(need.node, need.part));
-}
-
 // It may hold the last copy of a block, and the configuration may be the mistake.
 void refuse_other_sizes(const PartTable& table, const Role& role, std::span<const Need> needs,
                         const fs::path& path) {
-  for (const Need& need : needs) {
-    // An upper node's follows the pool's size, up or down, and what counts of it is with its application.
-    if (!has_other_size(table, role, need) || need.node.kind() == NodeKind::kUpper) continue;
+  if (const Need* misfit = find_misfit(table, role, needs)) {
     throw InputError(fmt::format(
         "{} is of this pool, but {} then had other sizes, or was another program. Put the scenario back, or "
         "stop the nodes that use the file and remove it, which is as a reboot",
-        path.string(), need.node.name()));
+        path.string(), misfit->node.name()));
   }
 }
 
@@ -220,7 +233,7 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
   const live::Descriptor lock = lock_state(options);
 
   StateFile state;
-  const Found found = look_at(path, book.epoch);
+  const Found found = look_at(path, book.epoch, role, needs);
   if (found.released) {
     throw InputError(fmt::format("{} is of an earlier release: run `ranpool upgrade {} --state {}` first",
                                  path.string(), options.folder.string(), folder_of(options).string()));
@@ -261,7 +274,7 @@ std::string describe_state(const Role& role, const live::AddressBook& book) {
   const fs::path folder = nearest_folder(folder_of(role.options));
   const fs::path path = state_path(role.options);
   const std::vector<Need> needs = needs_of(role, book);
-  const Found found = look_at(path, book.epoch);
+  const Found found = look_at(path, book.epoch, role, needs);
   if (access(folder.c_str(), W_OK) != 0 && !found.usable) {
     throw InputError(
         fmt::format("this user cannot write {}: name another folder with --state", path.string()));

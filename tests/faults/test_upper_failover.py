@@ -5,7 +5,7 @@ How long that takes is printed here, and asserted in tests/sim/failover_of_upper
 
 from itertools import pairwise
 
-from harness import FaultTest, Node, Pool, now, ranpool
+from harness import FaultTest, Node, Pool, now, open_bug, ranpool
 from harness.system import ROOT
 from harness.tools import read_json
 
@@ -328,6 +328,15 @@ class UpperFailover(FaultTest):
         pool.drain(leaving)
         expect_served_by(pool, heir, pool.site)
         pool.judge()
+
+    @open_bug("H2602")
+    def test_draining_upper_keeps_a_site_that_its_heir_has_just_lost(self) -> None:
+        pool = self.start(sharing())
+        leaving, heir = pool.uppers
+        pool.cut([heir], [pool.site])
+        pool.command("drain", leaving)
+        has_left = pool.allow(0.8, lambda: leaving.metric("out_of_service"))
+        self.assertFalse(has_left, "the only node that reaches the site may be stopped")
 
     def test_upper_drains_while_its_site_is_down(self) -> None:
         pool = self.start(sharing())

@@ -54,8 +54,13 @@ TEST_F(Guards, AStaleStateIsReplacedButOneThatAMistakeWouldLoseIsKept) {
   EXPECT_THAT(text(), HasSubstr("node-state, "));
 
   replace_in("site-0/scenario.yaml", "users: 64", "users: 640");
-  EXPECT_EQ(dry_run("site-0"), 2);
-  EXPECT_THAT(text(), HasSubstr("Put the scenario back"));
+  {
+    const std::ifstream in_use(path("site-0/node-state"));
+    EXPECT_EQ(dry_run("site-0"), 2);
+    EXPECT_THAT(text(), HasSubstr("Put the scenario back"));
+  }
+  EXPECT_EQ(dry_run("site-0"), 0);
+  EXPECT_THAT(text(), HasSubstr("in place of one left from a start with other sizes"));
 
   replace_in("site-0/network.yaml", std::to_string(book.epoch), std::to_string(book.epoch + 1));
   {
