@@ -16,4 +16,4 @@ To require an answer and nothing else was rejected. An heir cannot tell a cut pa
 
 **Cost.** A drain waits until some heir reaches each site that runs. With a site that is down, it takes 100 ms and one write to the store more.
 
-**What it does not cover.** An answer counts for 250 ms, so a path that is cut that shortly before the drain still passes for open.
+**What it does not cover.** An answer counts for 250 ms, so a path that is cut that shortly before the drain still passes for open. That is open as [H2602](H2602-drain-just-after-a-cut.md).

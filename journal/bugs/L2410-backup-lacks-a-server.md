@@ -21,4 +21,6 @@
 | The turn alone, with the roll sent at once | It mended the first schedule, but 10 of 10 seeds still lost blocks if the store was cut off 7 ms after the `add` |
 | A start counts each server that its roll lacks as restarted. Not built | Servers that were added while the node was away would page for a site's harmless reboot |
 
-**Not covered, by reading.** A node that takes a site over may send its roll before its own turn. The hole then needs the last node to die between saving the roll and storing the turn, and the store to stay away until the restore.
+**After a takeover.** The first fix left a hole. A node that took a site over sent its roll before its own turn, and the last holder may have died between saving a new server and storing that turn. Of 600 simulated schedules that were drawn for this, 25 lost blocks with no page. Earlier tries showed nothing, because a second site's turn gave the backup away.
+
+Such a node now holds its roll back until the store has its turn, and none of the 600 fails. `backup-lacks-a-server-after-a-takeover.yaml` is one of the 25. If the store is lost just after a takeover, the site keeps its last roll until the store is back.

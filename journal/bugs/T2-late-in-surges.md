@@ -1,6 +1,6 @@
 # T2: promise 5 breaks in some surges and overloads
 
-**Status:** open: the known simulated schedules are on time, but a host that slows down and surges at true time were not mended
+**Status:** open: a few simulated surges are late, and so are a host that slows down and surges at true time
 
 **Found by** models that searched 0.3.0's simulator and played it at true time.
 
@@ -81,3 +81,10 @@ The last rule at first left out the time for noticing the crash. It held on ten 
 None of 300 fresh surges from seed 117000000 was late. That search ran before this time was added, and before the credit halved in an outage.
 
 Of 600 fresh surges on 06b48cf7, seed 173400452 is late. It was not traced, and `search.Search.ACrashInAWideSurgeMakesNoSlotLate` is marked. Most of the lateness at true time was [T1704](T1704-first-slots-are-granted-on-a-guess.md).
+
+Of 3,500 fresh surges on dcb76a93, from seed 510000000, two break promise 5 and no other. Neither was traced, but each is like a kind under "What is left".
+
+| seed | what it has | late | without its crash | marked test in `search.Search` |
+| --- | --- | --- | --- | --- |
+| 510001078 | 86 sites on five servers of three cores, and surges both ways | 11 of 2,963 slots | 11 of 3,379, so the crash is not the cause | `ACrashInASurgeBothWaysMakesNoSlotLate` |
+| 510001201 | Code blocks of 297 us, and a crash 4 ms into a surge | 2 of 5,803 slots, both the dead server's | None | `ACrashInASurgeOfSlowBlocksMakesNoSlotLate` |

@@ -14,4 +14,4 @@
 
 **Cost.** An upper node that is stopped alone takes 250 ms also when its sites are idle, as it did under traffic.
 
-**What is left.** A site cannot seal while an acknowledged block waits behind an open one. If that lasts through its 250 ms, and servers of two domains restart too, the upper node pages. Draining the site first avoids that.
+**What is left.** A site cannot seal while an acknowledged block waits behind an open one. If that lasts through its 250 ms, and servers of two domains restart too, the upper node pages. Draining the site first avoids that. It is open as [W2604](W2604-faded-phone-pages-after-a-stop.md).

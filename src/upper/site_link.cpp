@@ -43,6 +43,8 @@ SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, s
 void SiteLink::begin(const Tenure& tenure) {
   // One that takes a site over may serve before it has a turn.
   ledger_.sign();
+  // The last holder may have saved a roll with a new server, and died before the store had that turn.
+  roll_.hold_back(!turn_.has_turn());
   outbox_.set_tenure(tenure);
   guest_.set_tenure(tenure);
   // Boots has no map before its first tick.

@@ -429,6 +429,14 @@ TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) {
   expect_open("T2", "crash-in-a-wide-surge.yaml", "broke on_time, with a crash");
 }
 
+TEST(Search, ACrashInASurgeBothWaysMakesNoSlotLate) {
+  expect_open("T2", "crash-in-a-surge-both-ways.yaml", "broke on_time, with a crash");
+}
+
+TEST(Search, ACrashInASurgeOfSlowBlocksMakesNoSlotLate) {
+  expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash");
+}
+
 TEST(Search, ALossPagesThoughAServersOtherHostHeldTheBlocks) {
   expect_none_fails("old-host-holds-the-last-blocks.yaml", 0, 48);
 }
