@@ -4,18 +4,22 @@ import shutil
 import socket
 from collections.abc import Callable
 
-from harness import FaultTest, Node, Pool, edit
+from harness import FaultTest, Node, Pool, edit, open_bug
+from test_du_keys import book_of
 from test_growth import add_room_for_a_site
 
 
 class JoinedSpares(FaultTest):
-    def with_a_joined_spare(self) -> tuple[Pool, Node]:
-        pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
+    def join_the_spare(self, pool: Pool) -> Node:
         spare = pool.servers[-1]
         pool.add(spare)
         pool.start(spare)
         pool.until_map_is_read(*pool.nodes)
-        return pool, spare
+        return spare
+
+    def with_a_joined_spare(self) -> tuple[Pool, Node]:
+        pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
+        return pool, self.join_the_spare(pool)
 
     def test_grown_pool_starts_after_a_spare_has_joined(self) -> None:
         pool, _ = self.with_a_joined_spare()
@@ -38,12 +42,33 @@ class JoinedSpares(FaultTest):
         pool.expect("a node names it", lambda: any(node.metrics().get("spare") for node in pool.running()))
 
     def test_joined_spare_restarts_while_the_map_is_away(self) -> None:
-        pool, spare = self.with_a_joined_spare()
+        pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
+
+        def turn() -> int:
+            return int(book_of(pool)["turns"][pool.site.name]["number"])
+
+        before = turn()
+        spare = self.join_the_spare(pool)
+        # A site may use a new server only once the store has that turn (H2003).
+        pool.expect("the store has the spare's turn", lambda: turn() > before)
+        pool.serve()
         assert pool.etcd
         pool.etcd.stop()
         pool.kill(spare, *pool.servers[:2])
         pool.start(spare)
         pool.expect_service(200)
+
+    @open_bug("H2003")
+    def test_spare_serves_though_the_map_goes_away_as_it_joins(self) -> None:
+        pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
+        spare = pool.servers[-1]
+        pool.add(spare)
+        pool.until_map_is_read(*pool.running())
+        pool.cut_from_etcd(pool.upper)
+        pool.start(spare)
+        pool.until_map_is_read(spare)
+        pool.kill(*pool.servers[:2])
+        self.assertTrue(pool.allow_service(1, 200), "the site does not use the spare")
 
     def list_as_spares(self, pool: Pool, servers: list[Node]) -> None:
         for folder in pool.folders():
