@@ -53,6 +53,7 @@ std::set<int> sites_named(const std::vector<std::string>& names, const protocol:
 void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::string>& names,
                    bool may_be_empty) {
   bool was_empty = false;  // any ledger that was refused
+  std::set<int> unnamed;   // upper nodes that came with an empty ledger, and are passed over
   std::random_device random;
   const auto new_id = [&] { return std::uniform_int_distribution<std::uint64_t>(1)(random); };
   give_word(folder, [&](TurnBook& book, const protocol::Settings& settings) {
@@ -61,6 +62,7 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
       return std::ranges::any_of(names, [&](const std::string& name) { return NodeId::parse(name) == node; });
     };
     bool has_any = was_empty = false;
+    unnamed.clear();
     for (auto& [site, turn] : book.turns) {
       const bool is_for_any = names.empty() || is_named(NodeId::site(site));
       std::set<int> uppers;
@@ -68,6 +70,7 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
       // One that found nothing may only lack its mount, so it begins a ledger only if it is named.
       for (const auto& [upper, ledger] : turn.refused) {
         if (is_named(NodeId::upper(upper)) || (is_for_any && ledger != 0)) uppers.insert(upper);
+        if (ledger == 0 && sites.contains(site) && !uppers.contains(upper)) unnamed.insert(upper);
       }
       for (const int upper : uppers) {
         turn.adopt(upper, new_id());
@@ -81,10 +84,16 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
     }
     return has_any;
   });
-  if (may_be_empty && !was_empty) {
+  for (const int upper : unnamed) {
     fmt::print(
-        "This covers no empty ledger, since none has been refused. Start the node once, and run the command "
-        "again.\n");
+        "This does not cover the empty ledger of upper-{0}, which may only lack its mount. If the storage is "
+        "gone for good, run `ranpool pool adopt DIR upper-{0} --empty`.\n",
+        upper);
+  }
+  if (may_be_empty && !was_empty && unnamed.empty()) {
+    fmt::print(
+        "This covers no empty ledger, since none has been refused for those sites. Start the node once, and "
+        "run the command again.\n");
   }
   if (was_empty && !may_be_empty) {
     fmt::print(

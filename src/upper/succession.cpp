@@ -326,7 +326,7 @@ void Succession::advance(Seat& seat) {
     }
     return give_back(seat, fmt::format("the application's storage lacks its latest ledger. If it is the one "
                                        "that all upper nodes share, and has been restored, run `ranpool pool "
-                                       "adopt DIR upper-{}`",
+                                       "adopt DIR upper-{}`. If the ledger is gone for good, add --empty",
                                        self()));
   }
   // The last holder is fenced by now, so this one must not depend on the store any more.

@@ -136,6 +136,36 @@ class Adopt(FaultTest):
         pool.adopt(standby, empty=True)
         pool.expect("it takes them once it is named", lambda: standby.metric("sites_held") == 2)
 
+    def test_adopt_names_the_heir_whose_empty_ledger_it_passes_over(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
+        first, heir = pool.uppers
+        pool.stop(first, heir)
+        shutil.rmtree(ROOT / "storage/site-0")
+        pool.start(heir)
+        pool.until("it is refused", lambda: "upper-1 came with an empty" in pool.command("status").output)
+
+        def is_given_back() -> bool:
+            return "upper-0 has sites 0" in pool.command("status").output
+
+        # It tries again after each `adopt`, and a site's name covers the node that holds it.
+        def is_paused_between_tries() -> bool:
+            pool.resume(heir)
+            if not is_given_back():
+                return False
+            pool.pause(heir)
+            pool.allow(0.05)  # A claim may be on its way to the store.
+            return is_given_back()
+
+        pool.until("it gives the site back", is_paused_between_tries)
+        for names in [pool.site], [first], []:
+            said = pool.command("adopt", *names, "--empty").output
+            self.assertNotIn("none has been refused", said)
+            self.assertIn("`ranpool pool adopt DIR upper-1 --empty`", said)
+        pool.resume(heir)
+        pool.expect("its log names the flag", lambda: "gone for good, add --empty" in heir.log())
+        pool.adopt(heir, empty=True)
+        pool.expect("that command gives it the site", lambda: heir.metric("sites_held") == 2)
+
     def test_adopt_admits_an_empty_ledger_only_once_that_was_refused(self) -> None:
         pool = self.serving(Pool(etcd=True))
         upper = pool.upper
