@@ -157,7 +157,7 @@ class Adopt(FaultTest):
             return is_given_back()
 
         pool.until("it gives the site back", is_paused_between_tries)
-        for names in [pool.site], [first], []:
+        for names in [pool.site.name], [first.name], list[str]():
             said = pool.command("adopt", *names, "--empty").output
             self.assertNotIn("none has been refused", said)
             self.assertIn("`ranpool pool adopt DIR upper-1 --empty`", said)
