@@ -22,6 +22,9 @@ Each tester was a model that had written none of the code. It had the brief, the
 | dcb76a93 | The clients' record | 197 runs with 1.42 million ACKs, which were five seeds or more of each of 36 mixes. 169 were clean. The CPUs were swamped, so 38 had under 1,000 ACKs, and lateness was not judged | 2 wrong answers, 1 false page and 1 outage |
 | dcb76a93 | The operator's tools, and the fixes of stops and inputs | 26 random sequences, of which 24 held. 18 were upgrades. About 200 starts and stops with failed opens or slow syncs, and 45 directed plays | 1 loss, 1 hole, 1 wrong answer, 1 hang, 1 false page and 1 untrue step |
 | dcb76a93 | Clients | 12 random runs of a `Receiver`, 19 configurations of a DU, 16,000 spoilt PDUs and 1.2 million decodings. It did not run OCUDU | 1 loss, 4 wrong answers, 1 hang and 1 untrue sentence |
+| 5d413c9c | The fixes of clients, keys and inputs | Earlier scripts, 114 starts with few descriptors, logs of 0.7.0, rotations and file copies | 1 wrong block, 1 wrong answer, 1 hole and 1 false log line that were left over, and 1 outage that a fix caused |
+| 5d413c9c and d391dd3c | The fixes of the core | 12 random runs, about 80 stops, 24 drains and 15 directed plays | 2 outages, and 1 wrong message that a fix caused |
+| 2584dfb5 | The last fixes | Directed plays | 1 wrong answer and 1 hole that were left over, and 1 outage that a fix caused |
 
 ## Searches
 

@@ -96,7 +96,9 @@ std::set<int> served_sites(const std::map<int, std::vector<upper::Entry>>& ledge
     if (std::ranges::any_of(entries, upper::shows_turn)) sites.insert(site);
   }
   if (sites.empty()) {
-    for (const auto& [site, entries] : ledgers) sites.insert(site);
+    for (const auto& [site, entries] : ledgers) {
+      if (!std::ranges::all_of(entries, upper::is_signature)) sites.insert(site);
+    }
   }
   return sites;
 }

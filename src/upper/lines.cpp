@@ -60,4 +60,9 @@ bool shows_turn(const Entry& entry) {
   return head != nullptr && (head->last_turn != 0 || head->next_turn != 0);
 }
 
+bool is_signature(const Entry& entry) {
+  const std::optional<Line> line = intact_line_of(entry);
+  return line && std::holds_alternative<Writer>(*line);
+}
+
 }  // namespace ranpool::upper

@@ -496,6 +496,18 @@ TEST_F(Durable, ImportsCursorsOnce) {
   EXPECT_EQ(counter.restored, 4);
 }
 
+// H2004
+TEST_F(Durable, AStartThatWasRefusedOnAnEmptyLogLeavesItToAnyNode) {
+  {
+    Life refused(folder);
+    refused.application.note(upper::entry_of(2, 0, upper::Writer{7}), 0);
+    refused.application.finish();
+  }
+  Counter own;
+  DurableApplication application(folder, own);
+  EXPECT_THAT(start(application, 1), ElementsAre());
+}
+
 // H2700
 TEST_F(Durable, RefusesALogThatWasImportedOnlyForOtherSitesAndLeavesItToItsNode) {
   const Network network{.sites = 3, .carriers_per_site = 1, .users_per_carrier = 2, .epoch = 7};

@@ -385,6 +385,15 @@ class KeyChanges(FaultTest):
         pool.expect("it is recorded", lambda: "not recorded" not in keys(pool, "retire", without).output)
         self.expect_old_master_refused(pool)
 
+    @open_bug("S2006")
+    def test_key_that_was_retired_in_a_stopped_pool_is_refused_before_any_node_has_the_new_one(self) -> None:
+        pool, without = self.stopped_pool()
+        keys(pool, "stage")
+        keys(pool, "switch", without)
+        keys(pool, "retire", without)
+        pool.start()
+        self.assertFalse(pool.allow_service(1), "the retired key serves")
+
     @open_bug("S2800")
     def test_key_that_an_earlier_release_retired_stays_refused(self) -> None:
         pool, _ = self.stopped_pool()

@@ -61,6 +61,10 @@ class SizeHours(FaultTest):
             self.assertIn(MAY_BE_MERGED, load_of(NUMBERED, "site,cell,day", *rows))
         self.assertIn(MAY_BE_MERGED, load_of(NUMBERED, "site,cell", "A,1", "A,"))
 
+    def test_hours_with_a_cell_merged_past_a_site_of_one_cell(self) -> None:
+        sheet = "site,cell,prbs\nA,1,51\nB,1,51\nB,2,24\n"
+        self.assertIn(MAY_BE_MERGED, load_of(sheet, "site,cell", "A,1", "A,", "B,", "B,2"))
+
     def test_hours_with_a_cell_merged_over_sites(self) -> None:
         sheet = "site,cell,prbs\nA,1,51\nA,2,24\nB,1,51\nB,3,24\n"
         self.assertIn(MAY_BE_MERGED, load_of(sheet, "site,cell", "A,1", "B,"))

@@ -109,10 +109,9 @@ class HourlyCsv {
       const std::optional<int> hour = config::hour_of_day(field(Column::kBusyHour));
       if (!hour) fail(Column::kBusyHour, config::kNotAnHour);
       const std::array row = {utilisation(Column::kUplink), utilisation(Column::kDownlink)};
-      const Label cell_above = last_cell_;
       take_site(*hour);
       refuse_unread_cell();
-      refuse_merged_cell(cell_above);
+      refuse_merged_cell();
       for (const CarrierId id : carriers()) {
         std::optional<Hours>& hours = loads.carriers[id];
         if (!hours) hours = unread;
@@ -184,9 +183,17 @@ class HourlyCsv {
   }
 
   /// A merged name is saved only in its first row, and nothing tells the next one from a whole site's.
-  void refuse_merged_cell(const Label& above) const {
-    if (above.empty() || !cell_label().empty() || carriers().size() == 1 || cells_[site_].find(above).empty())
+  void refuse_merged_cell() {
+    if (const Label cell = cell_label(); !cell.empty()) {
+      cell_above_ = cell;
       return;
+    }
+    // No merged name runs through a site that lacks that cell. It may through one that has no other.
+    if (cell_above_.empty() || cells_[site_].find(cell_above_).empty()) {
+      cell_above_ = {};
+      return;
+    }
+    if (carriers().size() == 1) return;
     csv_.fail(
         "the row has no cell and is right below a cell, so it may be that cell's or the whole site's: name "
         "each row's cell, or put all rows that are for whole sites at the top of the table");
@@ -276,6 +283,7 @@ class HourlyCsv {
   int site_ = -1;            ///< of the row
   Label last_site_;
   Label last_cell_;
+  Label cell_above_;  ///< whose merged name may reach this row
   int last_hour_ = 0;
   bool repeats_sites_ = false;  ///< so the file has no merged cells
 };
