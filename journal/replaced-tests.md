@@ -442,3 +442,16 @@ A model that had loosened none of them restored each one's demands, and ran it o
 | `custody.ReplacementSearch` | It passes on 600 seeds | Strict again: no number is acknowledged twice, each lost block has a gap, and the page gets no extra time |
 | `custody.Replacement.*` | All four old tests fail, since the stage's servers have no store, and fencing now rests on it | They are `custody.Fencing.*`, whose servers follow a store, and pass. Three things differ. The old users get 150 ms to end, not 40, since the manual has the upper node wait 100 ms for a silent domain. A replacement is recorded by the store, not by a second domain. The site's stop is left to the fault tests, since the stage has no follower to stop it |
 | `drained_sites_reboot_during_an_upgrade` | With its spools left, it failed in all 19 plays that had a spool, and passed in the 5 that had none | Unchanged, since the old test was wrong. It put 0.6.0's cursors beside spools that name runs, which no release leaves. A real 0.6.0 with freed blocks in its spools was upgraded three times, and no block came again. In CI, `upper.Runs.NoCopyBelowADrainedSitesImportedCursorsComesAgain` has that case |
+
+## The changes since dcb76a93
+
+Each was judged by a model that had not written it, by reading.
+
+| test | verdict |
+| --- | --- |
+| `membership.PoolCommand.GrowsUnderLoadBy...` | Looser, and the old one was not wrong. It waits between a drain and a crash. The demand that it gave up is a marked test of [H2307](bugs/H2307-crash-just-after-a-drain-needs-the-store.md) |
+| `faults.joined_spare_restarts_while_the_map_is_away` | It is unchanged, but marked, since L2410's fix brought [H2003](bugs/H2003-new-server-waits-for-the-store.md). The test that must pass in its place is looser |
+| The tests of `adopt` that now give `--empty` | As strict |
+| The pools that tests start by hand, with smaller spools | As strict |
+| `operate.Guards.AStaleStateIsReplaced...` | As strict, together with `faults.start_with_wrong_sizes_keeps_the_last_copies`. The old one demanded O2600 |
+| The tests of hours with merged cells | Every refusal is kept. Three demands to accept an ambiguous table are gone, which were W2801 |

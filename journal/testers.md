@@ -24,13 +24,21 @@ Each tester was a model that had written none of the code. It had the brief, the
 | dcb76a93 | Clients | 12 random runs of a `Receiver`, 19 configurations of a DU, 16,000 spoilt PDUs and 1.2 million decodings. It did not run OCUDU | 1 loss, 4 wrong answers, 1 hang and 1 untrue sentence |
 | 5d413c9c | The fixes of clients, keys and inputs | Earlier scripts, 114 starts with few descriptors, logs of 0.7.0, rotations and file copies | 1 wrong block, 1 wrong answer, 1 hole and 1 false log line that were left over, and 1 outage that a fix caused |
 | 5d413c9c and d391dd3c | The fixes of the core | 12 random runs, about 80 stops, 24 drains and 15 directed plays | 2 outages, and 1 wrong message that a fix caused |
-| 2584dfb5 | The last fixes | Directed plays | 1 wrong answer and 1 hole that were left over, and 1 outage that a fix caused |
+| 2584dfb5 | The last fixes | Directed plays | 1 wrong answer, 1 hole and 1 refused start that were left over, and 1 outage that a fix caused |
 
 ## Searches
 
 On 06b48cf7, none of 30,000 fresh `ledger` schedules failed. One of 600 surges did (T2), and two of 2,800 schedules of the other kinds. Those are H1709, and seed 173500463, which leaves a site of one-core servers without uplink and resembles H54.
 
 On dcb76a93, 2 of 70,000 fresh `ledger` schedules failed, from seed 500000000. Each handed over a block after a settled end. Seed 500023154 led to the hidden loss [L2410](bugs/L2410-backup-lacks-a-server.md), and 500025228 is a way to W415. Of 3,500 surges from seed 510000000, two with a crash broke promise 5.
+
+## The scripts that showed 0.7.0's bugs
+
+On 2584dfb5, 88 of the 91 scripts held, and none showed its bug. Their controls were not played, but for one. Three could not run:
+
+- One needs a build of 0.6.0, and held on later programs once it was given one.
+- One needs MooseFS, which was not installed.
+- One forges a clock's answer in 0.7.0's form. The server rejects that, in the control too. `faults.one_sites_answer_moves_nobodys_time` plays that case.
 
 ## The record check on dcb76a93
 

@@ -10,4 +10,4 @@
 
 **Fix.** None. L2410's fix stays, since it ends a loss with no page, and this loses nothing. The ledger could note a server at its `add`, when the store is known to be there. That needs a state between "never used" and "restarted" in the roll, or such a server would page for a site's harmless reboot. It was not built.
 
-**Test.** `faults.spare_serves_though_the_map_goes_away_as_it_joins` is marked. The test that found it met this window by chance, and now waits for the turn before it stops etcd. That is looser than it was, and the old test was not wrong. The marked test has the demand that it gave up, and a fix should take the wait out again.
+**Test.** `faults.spare_serves_though_the_map_goes_away_as_it_joins` is marked, and shows it every time. The test that found it meets this window by chance. It is unchanged, and marked too. `faults.recorded_spare_restarts_while_the_map_is_away` waits for the turn first, and must pass. A second model judged that one to be looser than the old test, which was not wrong. So CI demands less here than it did, until this bug is mended.

@@ -140,7 +140,7 @@ void KeyWatch::look(live::News& news) {
     }
   }
   if (changed.empty()) return;
-  // A disk that hangs must hold up only the word that the keys are safe, and no revocation.
+  // A disk that hangs must hold up only the word that the keys are safe, and not this revocation.
   hold();
   for (const Source* source : changed) {
     try_to_sync(key_file(options_.folder, source->owner));

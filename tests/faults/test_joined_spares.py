@@ -41,7 +41,16 @@ class JoinedSpares(FaultTest):
         # RanpoolNodeDown leaves out those that this names.
         pool.expect("a node names it", lambda: any(node.metrics().get("spare") for node in pool.running()))
 
+    @open_bug("H2003")
     def test_joined_spare_restarts_while_the_map_is_away(self) -> None:
+        pool, spare = self.with_a_joined_spare()
+        assert pool.etcd
+        pool.etcd.stop()
+        pool.kill(spare, *pool.servers[:2])
+        pool.start(spare)
+        pool.expect_service(200)
+
+    def test_recorded_spare_restarts_while_the_map_is_away(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
 
         def turn() -> int:
