@@ -54,6 +54,18 @@ It saw no corrupted, repeated or misordered block, and no wrong slot. Its checke
 | 1 | A loss with a page, when every copy was destroyed ([L2503](bugs/L2503-orphans-lost-with-every-disk.md)) |
 | 2 | H2502, and a second cause of W2500 |
 
+## The record check on 74c89c3c
+
+This followed the last change to the programs. It played eight earlier seeds, which held, and one fresh seed of each of 36 mixes on a busy machine, of which 32 held. Three of those had under 200 ACKs. Lateness was not judged.
+
+| Runs that failed | What showed | Cause |
+| --- | --- | --- |
+| `adopt` 97003, `adopthard` 97004 | Too many blocks were counted as lost | They look like W2500, and were not traced |
+| `onemove` 97026 | A page with no loss | W2501, by its logs |
+| `acceptmove` 97002 | 250 acknowledged blocks were lost, with a page | Every copy was destroyed. The spool was off, the site's upper node was away, all servers were wiped, and the site rebooted while none ran. The checker allows that only within 1 s of the ACK, and these came up to 117 ms earlier. It was left as it is |
+
+In that last run, another upper node had run for 0.24 s and taken nothing over, probably because a node that has just started waits 500 ms for its peers. In one replay each, the same faults lost 337 blocks with a page, and none if the site did not reboot or that node ran for 0.8 s.
+
 ## The seven runs on 66288b8d
 
 A model traced these from their kept records, and replayed none. The checker reported no broken promise about lost blocks in them.
