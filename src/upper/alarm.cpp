@@ -288,7 +288,7 @@ void Alarm::count_time(Slot silence) {
   const bool is_heard = silence <= std::exchange(last_silence_, silence) && !is_first;
   silences_ += is_heard ? 1 : 0;
   silent_for_ = is_heard ? 0 : silent_for_ + passed;
-  unsettled_for_ = are_earlier_settled_ ? 0 : unsettled_for_ + passed;
+  unsettled_for_ = !doubts_earlier() ? 0 : unsettled_for_ + passed;
 }
 
 void Alarm::page(Slot silence) {
@@ -296,9 +296,9 @@ void Alarm::page(Slot silence) {
   const bool is_silent = has_gone_silent(silence);
   // A page for a silent run stands on when the run is replaced.
   const bool is_replaced =
-      !are_earlier_settled_ && (pages_.count(node::kInDoubtPage) > 0 || unsettled_for_ >= kPageAfter);
+      doubts_earlier() && (pages_.count(node::kInDoubtPage) > 0 || unsettled_for_ >= kPageAfter);
   const std::optional<Witnesses> servers =
-      has_silent_run(silence) || !are_earlier_settled_ ? std::optional(witnesses()) : std::nullopt;
+      has_silent_run(silence) || doubts_earlier() ? std::optional(witnesses()) : std::nullopt;
   const bool is_in_question = servers && !servers->are_enough();
   // Or a node that keeps restarting, or passing the site on, would never page. It is rounded up, so that the
   // shortest life counts.
@@ -339,7 +339,8 @@ void Alarm::on_stop(Slot silence) {
   page(silence);
 }
 
-void Alarm::tick(Slot silence, std::int64_t& questions) {
+void Alarm::tick(Slot silence, bool is_vouched, std::int64_t& questions) {
+  is_vouched_ = is_vouched;
   if (context_.planted(PlantedBug::kTrustSuccessor) && !are_earlier_settled_) settle_earlier();
   count_time(silence);
   wants_freed_ |= silence == slot_at(kPageAfter) || (is_behind() && boots_.now() == users_named_);

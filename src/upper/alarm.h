@@ -37,7 +37,8 @@ class Alarm {
   void accept(const node::PageNames& accepted, Slot silence, bool is_away);
   Pages& pages() { return pages_; }
   /// Once a slot. `silence` is the present run's, in slots, and `questions` is as for Census::tick.
-  void tick(Slot silence, std::int64_t& questions);
+  /// `is_vouched` says that it serves, with the ACKs and third copies of all unsettled runs in its memory.
+  void tick(Slot silence, bool is_vouched, std::int64_t& questions);
   /// Pages at once for a loss that no wait could rule out, so that the node's exit status shows it.
   void on_stop(Slot silence);
   /// The site goes to another node, which pages for it from now on.
@@ -46,6 +47,8 @@ class Alarm {
  private:
   /// There may then have been runs that the ledger knows nothing of.
   bool is_behind() const { return ledger_.head().behind != Head::Behind::kNo; }
+  /// Runs that the site vouches for stay unsettled, so that they are in doubt again if it is lost.
+  bool doubts_earlier() const { return !are_earlier_settled_ && !is_vouched_; }
   /// Whether the present run is unsettled, and has been silent for long enough to page.
   bool has_gone_silent(Slot silence) const;
   /// The same, for however long.
@@ -73,6 +76,7 @@ class Alarm {
   Census& census_;
   Warrantor& warrantor_;
   bool are_earlier_settled_ = true;
+  bool is_vouched_ = false;
   Slot replaced_ = 0;  ///< as Boots::now: when the last attempts of the latest earlier run had ended
   /// By the steady clock, since a loaded node skips ticks. These go on from what the last life has saved.
   Nanos unsettled_for_ = 0;

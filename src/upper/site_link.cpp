@@ -443,7 +443,7 @@ void SiteLink::tick(std::int64_t& questions, std::optional<Intake> intake) {
   if (present != nullptr && present->is_settled) warrantor_.withdraw();
   roll_.strike_former_boots();
   warrantor_.tick(roll_);
-  alarm_.tick(silence(), questions);
+  alarm_.tick(silence(), is_serving() && speaks_for_all(), questions);
   // Sites take turns.
   const Slot turn = boots_.now() + index() / context_.settings.uppers;
   if (turn % kWantSlots == 0) places_.want_missing(outbox_);
