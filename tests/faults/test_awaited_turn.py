@@ -50,9 +50,12 @@ class AwaitedTurn(FaultTest):
         pool.judge()
 
     def test_upper_node_serves_once_its_folder_can_be_written(self) -> None:
-        pool = self.use(Pool(settings={"history.mb": "off"}))
+        pool = self.use(Pool(settings={"history.mb": "off"}, etcd=False))
         upper = pool.upper
-        run("mount", "--bind", upper.folder, upper.folder)
+        for node in *pool.servers, pool.site:
+            node.folder = pool.folder
+        # They share the folder, and only this host's mount of it is read-only.
+        run("mount", "--bind", pool.folder, upper.folder)
         run("mount", "-o", "remount,bind,ro", upper.folder)
         pool.start()
         pool.expect("it says why it waits", lambda: "needs to start" in upper.log())
@@ -70,7 +73,7 @@ class AwaitedTurn(FaultTest):
         self.assertIn("could not take its turn", output)
 
     def test_dry_run_foresees_that_the_store_is_read_only(self) -> None:
-        pool = self.use(Pool(rig=["upper"]))
+        pool = self.use(Pool(rig=["upper"], etcd=False))
         run("mount", "--bind", "-o", "ro", pool.upper.folder, pool.upper.folder)
         status, output = self.dry_run(pool)
         self.assertEqual(status, 2)

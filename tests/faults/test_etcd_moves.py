@@ -8,7 +8,7 @@ from harness.system import ROOT, spawn
 
 class EtcdMoves(FaultTest):
     def test_etcd_over_https_comes_back_on_another_host(self) -> None:
-        pool = self.use(Pool())
+        pool = self.use(Pool(etcd=False))
         old, new = (pool.network.add_host(name) for name in ("etcd-old", "etcd-new"))
         pool.network.announce()
         key, certificate = PRIVATE_KEY, CERTIFICATE

@@ -15,7 +15,7 @@ def let_the_first_day_pass(pool: Pool) -> None:
 
 class FirstStart(FaultTest):
     def test_pool_that_loses_every_disk_after_its_first_day_pages(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=False))
         pool.leave_blocks_waiting()
         pool.destroy(*pool.nodes)
         let_the_first_day_pass(pool)

@@ -177,8 +177,10 @@ class GatheredVerdicts(FaultTest):
         upper = pool.upper
         pool.stop(upper)
         # It refuses another size while it finds its ledgers, so it starts as a new pool's would.
-        stored = [*(upper.spool / upper.name).iterdir(), upper.folder / "pool-turns.json"]
-        ledgers = {file: file.read_bytes() for file in stored}
+        assert pool.etcd
+        ledgers = {file: file.read_bytes() for file in (upper.spool / upper.name).iterdir()}
+        store = pool.etcd.snapshot()
+        pool.etcd.restore(None)
         for file in ledgers:
             file.unlink()
         files = [upper.folder / name for name in ("scenario.yaml", "pool.yaml")]
@@ -191,6 +193,7 @@ class GatheredVerdicts(FaultTest):
             file.write_text(text)
         for file, content in ledgers.items():
             file.write_bytes(content)
+        pool.etcd.restore(store)
         pool.start(upper)
         pool.until("it runs", upper.metrics)
         serve(pool)

@@ -422,7 +422,7 @@ class KeyChanges(FaultTest):
         hand_out(pool, *office)
 
     def test_copy_of_a_shared_folder_overlooks_no_joined_spare(self) -> None:
-        pool = Pool(servers=2, sites=2, spare_sites=1)
+        pool = Pool(servers=2, sites=2, spare_sites=1, etcd=False)
         spare, shared = pool.sites[1], shutil.copytree(pool.folder, pool.folder.with_name("shared"))
         for node in pool.nodes:
             node.folder = shared

@@ -102,7 +102,8 @@ class LoudLosses(FaultTest):
         pool = self.serving(Pool())
         pool.serve(200)
         pool.destroy(pool.site, pool.upper)
-        pool.start()
+        pool.start(pool.site)
+        pool.start_adopting()
         upper = pool.upper
         pool.until("it counts the loss", lambda: any(map(upper.metrics().get, ALARMS)))
         pool.until_synced()
@@ -116,7 +117,8 @@ class LoudLosses(FaultTest):
         pool = self.serving(Pool())
         pool.serve(200)
         pool.destroy(pool.site, pool.upper)
-        pool.start()
+        pool.start(pool.site)
+        pool.start_adopting()
         self.expect_alarms(pool)
 
     def test_upper_node_in_a_new_folder_calls_no_delivered_block_lost(self) -> None:
@@ -126,7 +128,7 @@ class LoudLosses(FaultTest):
         pool.destroy(pool.upper)
         since = now()
         pool.serve()
-        pool.start()
+        pool.start_adopting()
         pool.expect("it counts the earlier blocks", lambda: pool.upper.metric("earlier_blocks_total") >= 200)
         pool.expect_service()
         ledger = pool.judge(named_loss_from=0)

@@ -11,7 +11,7 @@ NOBODY = 65534
 
 class MapFile(FaultTest):
     def test_map_commands_are_given_on_different_hosts(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=False))
         pool.power_off(pool.site)
         is_removed = pool.command("remove", pool.site, "--force", on=pool.upper, check=False).status == 0
         pool.allow(0.2)
@@ -28,7 +28,7 @@ class MapFile(FaultTest):
         pool.judge()
 
     def test_map_command_is_given_in_a_copy_of_a_used_folder(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=False))
         used, copy = pool.servers[:2]
         pool.stop(used, copy)
         shutil.copytree(used.folder / "facts", copy.folder / "facts", dirs_exist_ok=True)
@@ -41,7 +41,7 @@ class MapFile(FaultTest):
         self.assertEqual(ran.status, 2, ran.output)
 
     def test_map_command_is_given_in_a_copy_from_a_running_host(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=False))
         used, copy = pool.servers[:2]
         pool.until(
             "both have left facts", lambda: all(any(n.folder.glob("facts/*.json")) for n in (used, copy))
@@ -55,7 +55,7 @@ class MapFile(FaultTest):
         self.assertEqual(ran.status, 2, ran.output)
 
     def test_map_command_is_given_in_a_folder_that_two_hosts_use(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=False))
         one, other = pool.servers[:2]
         pool.until(
             "both have left facts", lambda: all(any(n.folder.glob("facts/*.json")) for n in (one, other))

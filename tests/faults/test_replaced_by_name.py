@@ -40,17 +40,8 @@ class ReplacedByName(FaultTest):
             pool.list_by_name(node, node.name)
         publish(pool)
         self.serving(pool)
-        self.until_entered(pool)
+        pool.until_entered(*pool.servers, *pool.sites)
         return pool
-
-    def until_entered(self, pool: Pool) -> None:
-        def book() -> str:
-            if pool.etcd:
-                return pool.etcd.text(f"/turns/{pool.epoch_s}000000000")
-            return (pool.folder / "pool-turns.json").read_text()
-
-        ids = [(node.folder / f"{node.name}.id").read_text().strip() for node in pool.servers + pool.sites]
-        pool.until("the store has their ids", lambda: all(one in book() for one in ids))
 
     def expect_retired(self, pool: Pool, old: Node) -> None:
         pool.expect("the old one exits", lambda: not old.is_running)
@@ -63,7 +54,7 @@ class ReplacedByName(FaultTest):
         pool.leave_blocks_waiting()
         pool.power_off(pool.site, old, gone)
         replace(pool, old, gone)
-        self.until_entered(pool)
+        pool.until_entered(*pool.servers, *pool.sites)
         pool.plug(old)
         pool.start(old)
         self.expect_retired(pool, old)
@@ -75,7 +66,7 @@ class ReplacedByName(FaultTest):
         pool.leave_blocks_waiting()
         pool.power_off(pool.site, gone)
         replace(pool, old, gone)
-        self.until_entered(pool)
+        pool.until_entered(*pool.servers, *pool.sites)
         pool.plug(old)
         self.expect_retired(pool, old)
         pool.judge(may_alarm=True, may_be_late=True)
@@ -85,7 +76,7 @@ class ReplacedByName(FaultTest):
         old = pool.site
         pool.power_off(old)
         replace(pool, old)
-        self.until_entered(pool)
+        pool.until_entered(*pool.servers, *pool.sites)
         pool.plug(old)
         pool.start(old)
         self.expect_retired(pool, old)
@@ -102,7 +93,7 @@ class ReplacedByName(FaultTest):
         if crashes:
             pool.kill(old)
         replace(pool, old)
-        self.until_entered(pool)
+        pool.until_entered(*pool.servers, *pool.sites)
         pool.plug(old)
         if crashes:
             pool.start(old)
@@ -137,7 +128,7 @@ class ReplacedByName(FaultTest):
         old = pool.site
         pool.kill(old)
         replace(pool, old)
-        self.until_entered(pool)
+        pool.until_entered(*pool.servers, *pool.sites)
         pool.plug(old)
         since = now()
         pool.start(old)

@@ -157,17 +157,16 @@ class ReplacedNodes(FaultTest):
         for old in olds:
             news.append(replace(pool, old))
             pool.serve(20)
+        pool.until_entered(*news)
         pool.allow(0.3)
         pool.destroy(pool.site, *news)
         for old in olds:
             bring_back(pool, old)
         pool.plug(pool.upper)
         pool.start(pool.site)
-        pool.allow(0.3)
-        # One that has stopped, since the other had heard its replacement, is installed anew.
-        for old in [old for old in olds if not old.is_running]:
-            pool.destroy(old)
-            pool.start(old)
+        pool.expect("both learn that they were replaced", lambda: not any(old.is_running for old in olds))
+        pool.destroy(*olds)
+        pool.start(*olds)
         pool.expect_service()
         pool.judge(named_loss_from=0)
 

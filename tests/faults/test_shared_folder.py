@@ -17,7 +17,7 @@ class SharedFolder(FaultTest):
         return mount
 
     def in_one_folder(self) -> Pool:
-        pool = Pool(sites=2)
+        pool = Pool(sites=2, etcd=False)
         for node in pool.nodes:
             node.folder = pool.folder
         return pool
@@ -52,7 +52,7 @@ class SharedFolder(FaultTest):
         self.assertIn("nothing shows", ranpool("pool", "drain", "copy", "site-0", check=False).output)
 
     def test_of_two_hosts_commands_at_one_version_exactly_one_is_made(self) -> None:
-        pool = self.use(Pool(servers=4))
+        pool = self.use(Pool(servers=4, etcd=False))
         pair = pool.servers[2:]
         for server in pair:
             self.mount(pool, server)
@@ -69,7 +69,7 @@ class SharedFolder(FaultTest):
                 pool.command("add", *pair, "--shared")
 
     def test_node_whose_mount_hangs_still_tells_of_its_faults(self) -> None:
-        pool = self.use(Pool())
+        pool = self.use(Pool(etcd=False))
         site = pool.site
         for node in pool.nodes:
             node.folder = pool.folder

@@ -216,7 +216,8 @@ class SiteState(FaultTest):
         pool.quiet()
         pool.stop(pool.site)
         paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.id")]
-        paths += pool.upper.folder.glob("pool-turns.json") if with_turns else []
+        assert pool.etcd
+        store = pool.etcd.snapshot()
         saved = now()
         old = {path: path.read_bytes() for path in paths}
         pool.stop(*off)
@@ -237,6 +238,8 @@ class SiteState(FaultTest):
         for path, content in old.items():
             with path.open("r+b") as file:
                 file.write(content)
+        if with_turns:
+            pool.etcd.restore(store)
         pool.upper.turn(sync_slots=4)
         if upper_starts_twice:
             pool.start(*pool.servers, pool.upper)

@@ -65,7 +65,9 @@ class SlowStop(FaultTest):
         pool.judge()
 
     def test_server_stops_while_the_entry_of_its_start_does_not_sync(self) -> None:
-        pool = self.use(Pool())
+        pool = self.use(Pool(etcd=False))
+        for node in pool.nodes:
+            node.folder = pool.folder
         server = pool.servers[0]
         # Longer than the test's patience.
         server.host.fail_disk("pool-turns", sync_s=100)

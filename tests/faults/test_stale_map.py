@@ -1,23 +1,19 @@
 """An upper node whose map is stale loses nothing, and raises no false alarm."""
 
-import shutil
-
 from harness import FaultTest, Pool, now
+from harness.network import OPERATOR
 
-MAP = "pool-map.json"
 
-
-def share_map(pool: Pool) -> Pool:
-    """All but the upper node read the operator's folder. Its copy changes only at `tell`."""
-    for node in pool.servers + pool.sites:
-        node.folder = pool.folder
+def keep_stale(pool: Pool) -> Pool:
+    """The upper node's map then changes only at `tell`."""
+    pool.cut_from_etcd(pool.upper)
     return pool
 
 
-def tell(pool: Pool) -> None:
-    shutil.copy(pool.folder / MAP, pool.upper.folder / "new")
-    (pool.upper.folder / "new").rename(pool.upper.folder / MAP)
+def tell(pool: Pool) -> Pool:
+    pool.network.block({(pool.upper.host, OPERATOR)}, False)
     pool.until_map_is_read(pool.upper)
+    return pool
 
 
 def remove_site(pool: Pool) -> None:
@@ -40,9 +36,9 @@ class StaleMap(FaultTest):
         self.assertEqual(pool.stop(pool.upper), [0])
 
     def add_site_unknown_to_the_upper_node(self) -> Pool:
-        pool = self.serving(share_map(Pool(servers=4)))
+        pool = keep_stale(self.serving(Pool(servers=4)))
         remove_site(pool)
-        tell(pool)
+        keep_stale(tell(pool))
         pool.allow(0.25)
         add_site(pool)
         return pool
@@ -63,22 +59,22 @@ class StaleMap(FaultTest):
         join_office()
 
     def test_server_is_added_again_unknown_to_the_upper_node(self) -> None:
-        pool = self.serving(share_map(Pool(servers=4)))
+        pool = keep_stale(self.serving(Pool(servers=4)))
         pool.drain(pool.servers[3])
         pool.command("remove", pool.servers[3])
-        tell(pool)
+        keep_stale(tell(pool))
         self.add_servers_behind_a_split(pool)
         tell(pool)
         self.finish(pool)
 
     def test_servers_are_replaced_unknown_to_the_upper_node(self) -> None:
-        pool = self.serving(share_map(Pool(servers=4)))
+        pool = keep_stale(self.serving(Pool(servers=4)))
         for server in pool.servers[2:]:
             pool.power_off(server)
             pool.serve()
         since = now()
         pool.command("remove", *pool.servers[2:], "--force")
-        tell(pool)
+        keep_stale(tell(pool))
         self.add_servers_behind_a_split(pool)
         tell(pool)
         pool.expect_service()
@@ -143,9 +139,10 @@ class StaleMap(FaultTest):
         pool.serve()
         pool.until("their blocks have come", lambda: not pool.ledger().missing(off))
         join_office, join_site = pool.cut(near, far), pool.cut(near, [pool.site])
-        pool.command("remove", *far, "--force", "--shared")
-        tell(pool)
-        pool.command("add", *far, "--shared")
+        pool.cut_from_etcd(pool.site, *far)
+        pool.command("remove", *far, "--force")
+        keep_stale(tell(pool))
+        pool.command("add", *far)
         pool.start(*far)
         pool.allow_service(0.3)
         pool.power_off(pool.site)
@@ -153,6 +150,7 @@ class StaleMap(FaultTest):
         pool.start()
         pool.allow(0.25)
         join_office()
+        pool.network.heal()
         tell(pool)
         pool.expect_service()
         pool.judge(may_alarm=True, may_be_late=True)

@@ -104,7 +104,7 @@ class Turns(FaultTest):
         self.expect_the_old_host_takes_nothing(pool, old, server)
 
     def test_replaced_host_boots_that_has_its_replacements_id_and_name(self) -> None:
-        pool = self.use(Pool())
+        pool = self.use(Pool(etcd=False))
         for node in pool.nodes:
             node.folder = pool.folder
             name_host(node, node.name)

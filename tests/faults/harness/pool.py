@@ -50,7 +50,7 @@ class Pool:
         settings: Mapping[str, Word] | None = None,
         spare_servers: int = 0,
         spare_sites: int = 0,
-        etcd: bool = False,
+        etcd: bool | None = None,
         one_host: bool = False,
         server_hosts: int = 0,
         dus: bool = False,
@@ -60,14 +60,16 @@ class Pool:
     ) -> None:
         """Each node has a host, with a copy of the folder. With `one_host`, all share one, and loopback.
 
-        With `server_hosts`, the servers are dealt in turn to so many hosts.
+        All hosts must have one store, so several use etcd. With `etcd=False` each has its own folder's file,
+        unless the test shares a folder. With `server_hosts`, the servers are dealt in turn to so many hosts.
         With `dus`, each upper node is on its site's host, which may only read etcd.
         `settings` are a scenario's keys. The spares are the last of their kind. The kinds in `rig`, `site` or
         `upper`, are the program's own, and leave no record. `configure` are more options for that command.
         """
         self.patience_s = self.promise_patience_s = PATIENCE_S
         self.network = Network()
-        self.etcd = Etcd(is_secure=dus) if etcd else None
+        has_etcd = not one_host if etcd is None else etcd
+        self.etcd = Etcd(is_secure=dus) if has_etcd else None
         counts = {"server": servers, "site": sites, "upper": uppers}
         names = [f"{kind}-{index}" for kind, count in counts.items() for index in range(count)]
         shared = self.network.add_host("host") if one_host else None
@@ -313,6 +315,18 @@ class Pool:
     def until_map_is_read(self, *nodes: Node) -> None:
         version = self.map_version()
         self.until(f"{nodes} read the map", lambda: all(n.metric("map_version") >= version for n in nodes))
+
+    def until_entered(self, *nodes: Node) -> None:
+        """Until the store knows these servers' or sites' folders."""
+
+        def are_entered() -> bool:
+            if self.etcd:
+                book = self.etcd.text(f"/turns/{self.epoch_s}000000000")
+            else:
+                book = (self.folder / "pool-turns.json").read_text()
+            return all((node.folder / f"{node.name}.id").read_text().strip() in book for node in nodes)
+
+        self.until(f"the store has the folders of {nodes}", are_entered)
 
     # Waiting. A condition that raises OSError, as `metric` does while its node starts, is not met yet.
 
