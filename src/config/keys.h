@@ -47,6 +47,7 @@ void pool_keys(D& s, const Key& key) {
   key("pool.held_mb", pool.held_bytes, Number{0.01, 16'384, 1024 * 1024});
   key("pool.sharing", pool.share_between_servers, Flag{});
   key("pool.soft_state", pool.soft_state, Choice{"samples", "none"});
+  key("pool.ack_after", pool.ack_after, Choice{"memory", "disk"});
   key("spool.mb", pool.spool.bytes, Or<Number>{"off", {0.25, 65'536, 1024 * 1024}});
   key("spool.after_ms", pool.spool.after, Number{0, 1000, 1000 * kMicros});
   key("spool.bound_ms", pool.spool.bound, Number{1, 60'000, 1000 * kMicros});

@@ -14,7 +14,7 @@ struct RefusalCounters {
 };
 
 /// By Refusal::Cause.
-inline constexpr std::array<RefusalCounters, 7> kRefusalCounters = {{
+inline constexpr std::array<RefusalCounters, 8> kRefusalCounters = {{
     {node::Counter::refused_cores, node::Counter::refused_for_cores},
     {node::Counter::refused_link, node::Counter::refused_for_link},
     {node::Counter::refused_site_link, node::Counter::refused_for_site_link},
@@ -22,6 +22,7 @@ inline constexpr std::array<RefusalCounters, 7> kRefusalCounters = {{
     {node::Counter::refused_memory, node::Counter::refused_for_memory},
     {node::Counter::refused_alone, node::Counter::refused_for_alone},
     {node::Counter::refused_warrant, node::Counter::refused_for_joining},
+    {node::Counter::refused_disk, node::Counter::refused_for_disk},
 }};
 
 constexpr bool is_valid(Refusal::Cause cause) {

@@ -43,6 +43,8 @@ Timing::Timing(const Settings& settings)
   finish_target = samples_due + percent(last_result - samples_due, 50);
   verdicts = samples_due + percent(last_result - samples_due, 15);
   hedge = samples_due + percent(last_result - samples_due, 65);
+  // A block that is decoded by the target waits for the write under way, for its own, and for a receipt.
+  longest_sync = (last_result - finish_target - kCopyHop) / 2;
   // A block waits for a round of each of its holders, which a short deadline has no time for. Samples that
   // leave a tenth sooner still fit the switch's queue, and never arrive later.
   constexpr Nanos kEnoughToDecode = micros(300);

@@ -28,6 +28,7 @@ struct Timing {
   Nanos hedge;            ///< the partner decodes whatever has no result
   Nanos last_result;      ///< a later result could not be copied and reach the site
   Nanos deadline;
+  Nanos longest_sync;  ///< a length: what a disk may usually take for a write, if ACKs wait for it
 
   // Downlink.
   Nanos submitted;

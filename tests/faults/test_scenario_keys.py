@@ -73,6 +73,7 @@ CHANGES: dict[str, tuple[str, ...]] = {
     "pool.held_mb": ("0.1", *UPPER_AWAY),
     "pool.sharing": ("false", BUSY),
     "pool.soft_state": ("none", CRASH),
+    "pool.ack_after": ("disk",),
     "decoder.kind": ("tunable", "decoder.kind=ldpc"),
     "decoder.max_iterations": ("2",),
     "decoder.us_per_block": ("200",),
@@ -110,6 +111,8 @@ CHANGES: dict[str, tuple[str, ...]] = {
     "simulation.slowdown": ("3",),
     "simulation.stalls_per_s": ("50",),
     "simulation.stall_us": ("500", "simulation.stalls_per_s=50"),
+    "disk.sync_us": ("200", "pool.ack_after=disk"),
+    "disk.mb_per_s": ("50", "pool.ack_after=disk", "disk.sync_us=100"),
     "disk.delay_ms": ("50", *UPPER_AWAY),
     "disk.errors": ("0.9", *UPPER_AWAY),
     "planted_bug": (

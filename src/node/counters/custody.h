@@ -18,10 +18,13 @@
   X(single_copy_blocks, "server: blocks held with no known second copy, now")                          \
   X(spooled_blocks, "server: blocks taken for the disk spool")                                         \
   X(spool_writes, "server: writes to the spool that were synced")                                      \
+  X(spool_written_bytes, "server: bytes of those writes")                                              \
+  X(spool_write_ns, "server: time that those writes took, with their syncs")                           \
   X(spool_errors, "server or upper: writes, syncs or removals that failed, and files that it lost")    \
   X(spool_bytes, "server: the size of its spool now")                                                  \
   X(spool_lag_ns, "server: how long a block has been due for the spool and not synced, now")           \
   X(spool_overdue_ns, "server: time in which a block older than the spool's bound was not synced")     \
+  X(disk_sick, "server: 1 if ACKs wait for its disk, and that is slow, full or failing, now")          \
   X(spool_restored_blocks, "server: blocks read back from the spool at a start")                       \
   X(spool_torn_files, "server: spool files that ended in a torn or damaged record")                    \
   X(spool_foreign_files, "server: spool files that it cannot use and leaves alone, now")               \

@@ -20,6 +20,7 @@
   X(refused_for_cores, "site: attempts refused for core time")                                      \
   X(refused_for_port, "site: attempts refused for a server's port")                                 \
   X(refused_for_memory, "site: attempts refused for a server's held memory")                        \
+  X(refused_for_disk, "site: attempts refused since a server's disk lagged")                        \
   X(refused_for_alone, "site: attempts refused since no second server could hold a copy")           \
   X(refused_for_plan_limit, "site: attempts left out of a plan, since earlier ones were refused")   \
   X(refused_for_upper, "site: attempts refused since its upper node's thread was full")             \
@@ -37,6 +38,7 @@
   X(refused_port, "server: blocks refused for its port")                                            \
   X(refused_cores, "server: blocks refused for core time")                                          \
   X(refused_memory, "server: blocks refused for held memory")                                       \
+  X(refused_disk, "server: blocks refused since its disk lagged, and an ACK waits for it")          \
   X(refused_alone, "server: blocks refused since no other server could hold a copy")                \
   X(refused_warrant, "server: blocks refused since their site may be removed or replaced")          \
   X(downlink_shed, "server or upper: downlink slots left blank at admission")                       \

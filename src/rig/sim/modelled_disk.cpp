@@ -6,9 +6,6 @@
 namespace ranpool::rig::sim {
 namespace {
 
-// A solid-state disk: a sync, and 500 MB/s.
-constexpr Nanos kSyncTime = millis(1);
-constexpr Nanos kNanosPerByte = 2;
 constexpr std::size_t kSectorBytes = 512;
 
 }  // namespace
@@ -33,11 +30,12 @@ void ModelledDisk::start(const Order& order) {
   if (!order_.bytes.empty() && outcome_ == State::kDone) removed_.clear();
   order_ = order;
   outcome_ = State::kDone;
-  ends_ = now_() + kSyncTime;
+  ends_ = now_() + faults_.sync;
   if (order.remove) removed_.insert(files_.extract(*order.remove));
   if (order.bytes.empty()) return;
 
-  ends_ += faults_.delay + std::ssize(order.bytes) * kNanosPerByte;
+  ends_ += faults_.delay +
+           static_cast<Nanos>(static_cast<double>(order.bytes.size()) * 1000 / faults_.megabytes_per_s);
   std::vector<std::uint8_t>& file = files_[order.file];
   file.resize(std::max(file.size(), order.offset + order.bytes.size()));
   std::ranges::copy(order.bytes, &file[order.offset]);

@@ -48,6 +48,7 @@ std::map<std::string, Change> changes() {
       {"pool.held_mb", {"100", "a server's own memory"}},
       {"pool.sharing", {"false"}},
       {"pool.soft_state", {"none"}},
+      {"pool.ack_after", {"disk"}},
       {"pool.site_weights", {"[1, 2, 3, 4, 5, 6]"}},
       {"spool.mb", {"off", "a server's own disk"}},
       {"spool.after_ms", {"10", "a server's own disk"}},
