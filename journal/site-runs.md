@@ -21,8 +21,8 @@ A seal is the absence of a saved roll, since both mean that the next run waits. 
 
 Servers combine no attempts of two runs, so a run drops the earlier run's samples when it plans the block again. One label then says whose ACK a kept block has. The cost is the soft state of the blocks that were open at a crash.
 
-A give-up frees only its own run's copies. If a server passed a block unheard, the site crashed, and the next run gave the block up, that copy comes late and in doubt. `sim-loss-given-up-by-a-later-run` had 2 and 3 of them in two simulated plays of about 20,000 blocks.
-The later run cannot speak for the earlier one, since its state may be from before that run's ACK.
+At first a give-up freed only its own run's copies, since the later run's state might be from before the earlier one's ACK. If a server passed a block unheard, the site crashed, and the next run gave the block up, that copy came late and in doubt. `sim-loss-given-up-by-a-later-run` had 2 and 3 of them in two simulated plays of about 20,000 blocks.
+Warrants and the memory's age now show whether a state is the latest. If it is, the give-up frees the forebears' copies too ([W2401](bugs/W2401-given-up-block-comes-in-doubt.md)).
 
 ## FapiMac in the simulator
 

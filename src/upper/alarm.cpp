@@ -168,6 +168,7 @@ void Alarm::accept_behind(bool is_away) {
       run.is_accepted |= run.id != ledger_.head().present || is_away;
       ledger_.set_run(run);
     }
+    ledger_.note_accepted();
   }
   Head head = ledger_.head();
   head.behind = Head::Behind::kNo;

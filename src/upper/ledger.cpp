@@ -245,9 +245,13 @@ void Ledger::leave_turn(std::uint64_t value) {
   write(left_turns_->key, left_turns_->line);
 }
 
-void Ledger::note_adopted(std::uint32_t warrant) {
-  adopted_ = {{warrant}, adopted_ ? adopted_->key : take_key()};
-  write(adopted_->key, adopted_->line);
+void Ledger::set_adopted(const Adopted& adopted) {
+  adopted_ = {adopted, adopted_ ? adopted_->key : take_key()};
+  write(adopted_->key, adopted);
+}
+
+void Ledger::note_accepted() {
+  if (node::AirClock::is_set(context_.now)) set_adopted({adopted(), slot_at(context_.now)});
 }
 
 void Ledger::sign() {
@@ -280,8 +284,9 @@ const Run* Ledger::run(RunId id) const {
   return found == runs_.end() ? nullptr : &found->second.line;
 }
 
-void Ledger::expect_run(RunId id) {
+void Ledger::expect_run(RunId id, Slot slot) {
   if (runs_.size() >= kMostRuns || runs_.contains(id)) return;
+  if (adopted_ && slot < adopted_->line.accepted_in) return;
   note_behind(is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
   // Otherwise its users' next blocks would raise a page that has been accepted.
   if (!is_blank()) set_run({.id = id, .is_settled = true});

@@ -49,7 +49,9 @@ class Ledger {
   bool has_noted_behind() const { return has_noted_behind_; }
   /// As in Adopted, or 0.
   std::uint32_t adopted() const { return adopted_ ? adopted_->line.warrant : 0; }
-  void note_adopted(std::uint32_t warrant);
+  void note_adopted(std::uint32_t warrant) { set_adopted({warrant}); }
+  /// The operator has accepted that it is behind.
+  void note_accepted();
   /// As in Writer, or 0.
   Boot writer() const { return writer_ ? writer_->line.reader : 0; }
   /// This reading becomes the writer.
@@ -62,8 +64,8 @@ class Ledger {
   const Run* run(RunId id) const;
   void set_run(Run run);
   /// A user has attached in that run, which some ledger had synced by then. If it was not this one, this one
-  /// is behind.
-  void expect_run(RunId id);
+  /// is behind. `slot` is that of the user's block.
+  void expect_run(RunId id, Slot slot);
   std::vector<Run> runs() const;
 
   /// The site is drained. If it has had no run since its cursors were imported, the application has all that
@@ -170,6 +172,7 @@ class Ledger {
   SpansOfPlace& place(UserId user) { return places_[user - first_user_]; }
   const SpansOfPlace& place(UserId user) const { return places_[user - first_user_]; }
   void load(Key key, const Line& line);
+  void set_adopted(const Adopted& adopted);
   void keep(const Keyed<Span>& span);
   Key take_key();
   void make_room();

@@ -113,7 +113,9 @@ struct LeftTurns {
 /// users.
 struct Adopted {
   std::uint32_t warrant = 0;
-  constexpr auto fields() { return std::tie(warrant); }
+  /// Of the last `accept` of a ledger that was behind, which covers all that is older. 0.7.1 left it zero.
+  Slot accepted_in = 0;
+  constexpr auto fields() { return std::tie(warrant, accepted_in); }
 };
 
 /// The last reading of the ledger that went on from it, as protocol::reader_of. In an empty ledger it is the

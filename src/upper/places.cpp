@@ -102,7 +102,7 @@ Places::Reply Places::on_copy(const Copy& copy) {
   if (!protocol::block_check_passes(id.user, id.seq, copy.bytes) &&
       !context_.planted(PlantedBug::kSkipBlockCheck))
     return Reply::kBadBlock;
-  if (copy.origin.run != present()) ledger_.expect_run(copy.origin.run);
+  if (copy.origin.run != present()) ledger_.expect_run(copy.origin.run, copy.slot);
 
   const std::optional<Claim>& claim = place(id.user).claim;
   if (stream == nullptr && open(name) != nullptr) {
@@ -252,7 +252,18 @@ void Places::on_leave(const protocol::Splice& mark, bool is_last_word, protocol:
   if (place(user).claim->generation > name.second) outbox.add(protocol::Mark{mark.block});
 }
 
-void Places::on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox& outbox) {
+void Places::drop_forebears_copies(Stream& stream, RunId origin, Seq next) {
+  const Run* first = ledger_.run(origin);
+  const std::uint32_t warrant = ledger_.run(present())->warrant;
+  for (const Run& run : ledger_.runs()) {
+    if (run.id != present() && run.id != 0 && run.warrant == warrant &&
+        (first == nullptr || run.order >= first->order))
+      stream.drop_given_up(run.id, next);
+  }
+}
+
+void Places::on_given_up(const protocol::GivenUp& given_up, bool knows_forebears,
+                         protocol::RunOutbox& outbox) {
   const auto& [user, seq] = given_up.mark.block;
   Stream* stream = take_mark(given_up.mark, given_up.until);
   if (stream == nullptr) return;
@@ -260,13 +271,19 @@ void Places::on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox&
   // Nothing beyond a gap is taken before the gap is named, or the site's reboot would have it counted as
   // lost.
   Seq next = given_up.until;
-  stream->on_given_up(present(), seq, next);
+  const auto give_up = [&](Seq first, Seq end) {
+    if (const Seq resent = std::min(end, given_up.mark.next);
+        knows_forebears && first <= stream->cursor() && stream->cursor() < resent)
+      drop_forebears_copies(*stream, given_up.mark.origin, resent);
+    stream->on_given_up(present(), first, end);
+  };
+  give_up(seq, next);
   while (next < given_up.end() && stream->cursor() >= next) {
     const Seq first = next;
     const int acked = std::countr_one(given_up.acked >> (first - given_up.until));
     next += acked > 0 ? acked
                       : std::countr_one((given_up.given_up & ~given_up.acked) >> (first - given_up.until));
-    acked > 0 ? stream->on_mark(present(), first, next) : stream->on_given_up(present(), first, next);
+    acked > 0 ? stream->on_mark(present(), first, next) : give_up(first, next);
   }
   place(user).claim->mark = std::max(place(user).claim->mark, next);
   tidy({user, generation_of(seq)});

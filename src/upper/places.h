@@ -37,7 +37,8 @@ class Places {
   void on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox);
   /// Unless it `is_last_word`, the user ends as an orphan does, with other runs' copies in doubt.
   void on_leave(const protocol::Splice& mark, bool is_last_word, protocol::RunOutbox& outbox);
-  void on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox& outbox);
+  /// If it `knows_forebears`, its memory has the ACKs of the earlier runs with its warrant too.
+  void on_given_up(const protocol::GivenUp& given_up, bool knows_forebears, protocol::RunOutbox& outbox);
   void on_old_mark(const protocol::OldMark& mark);
   void on_gone(const protocol::Gone& gone);
   Reply on_stray(const protocol::CopyId& block);
@@ -132,6 +133,8 @@ class Places {
   /// Null if the run's user is over.
   Stream* claim(const protocol::Splice& mark);
   Stream* take_mark(const protocol::Splice& mark, Seq until);
+  /// Lists the copies from the cursor up to `next` that the present run's forebears made.
+  void drop_forebears_copies(Stream& stream, RunId origin, Seq next);
   /// Before a user that may have sent nothing becomes an orphan, so that a later life ends it.
   void list(Name name);
   /// Offers the present run a user after that one.

@@ -157,7 +157,9 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
             return is_own(said.mark.block) && said.until - seq <= Settings::kWindow &&
                    said.end() - seq <= Settings::kWindow && said.end() <= last_seq_of(seq);
           },
-          [&](const GivenUp& said) { places_.on_given_up(said, outbox_); });
+          [&](const GivenUp& said) {
+            places_.on_given_up(said, has_age_ && has_last_word(said.mark.origin), outbox_);
+          });
     case OldMark::kType:
       return each.operator()<OldMark>(
           [&](const OldMark& mark) {

@@ -189,6 +189,13 @@ void Stream::drop_unacked(RunId run, Seq mark) {
   }
 }
 
+void Stream::drop_given_up(RunId run, Seq next) {
+  const auto vouches = [&](const Marked& marked) {
+    return marked.run == run && marked.first < next && cursor_ < marked.next;
+  };
+  if (std::ranges::none_of(marks_, vouches)) handing_.note(span_to(Kind::kUnacked, run, next));
+}
+
 // If the cursor is not there yet, a repeat will find it there.
 void Stream::on_given_up(RunId run, Seq first, Seq next) {
   if (cursor_ < first || cursor_ >= next) return;

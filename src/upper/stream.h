@@ -45,6 +45,8 @@ class Stream {
   void on_leave(RunId run, Seq mark);
   /// It has left that run, which had no ACK from `mark` on. Another run may have had some.
   void drop_unacked(RunId run, Seq mark);
+  /// The same for the numbers from the cursor up to `next`, which a later run is about to give up.
+  void drop_given_up(RunId run, Seq next);
   /// Another run has the user, and may not know that it left.
   void forget_leave() { leave_.reset(); }
   void on_given_up(RunId run, Seq first, Seq next);

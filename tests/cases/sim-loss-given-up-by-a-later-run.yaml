@@ -1,5 +1,4 @@
 # As sim-loss-given-up-on-a-bad-link, and a site crashes too.
-# open bug: W2401
 # seeds: 26042 to 26044
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.delivered == uplink.acked
@@ -7,7 +6,6 @@
 # expect: counters.mac_gave_up > 1000
 # expect: stuck_users.count == 0 and drained
 # expect: counters.gaps == 0 and counters.delivered_in_doubt == 0
-# A give-up frees only its own run's copies, so one from before the site's crash comes late.
 # expect: uplink.in_doubt == counters.recovered_blocks
 # expect: uplink.in_doubt == 0
 seed: 26042

@@ -1,6 +1,6 @@
 """A page that was accepted stays away while the storage does not go back again."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 def reboot_site(pool: Pool) -> None:
@@ -13,7 +13,6 @@ def reboot_site(pool: Pool) -> None:
 
 
 class AcceptedPage(FaultTest):
-    @open_bug("W2601")
     def test_accepted_page_stays_away_when_servers_read_their_spools_again(self) -> None:
         pool = self.serving(Pool(etcd=True))
         upper = pool.upper

@@ -110,11 +110,54 @@ TEST_F(Runs, AMarkVouchesOnlyForItsOwnRunsCopies) {
   EXPECT_THAT(stage.application.in_doubt, IsEmpty());
 }
 
-TEST_F(Runs, AGiveUpFreesOnlyTheCopiesOfTheRunThatMadeIt) {
+/// The first run has sent block 0, and the second gives it up.
+class GiveUp : public PlayedPool {
+ protected:
+  /// The first run's warrant is 0, and memory that is not the latest makes it odd.
+  void succeed(protocol::Warrant::Number kept_warrant, bool has_age) {
+    release(0);
+    stage.play({kSite}, kUpper, [&](auto& outbox) {
+      outbox.add(protocol::RunContext{kSecondRun});
+      outbox.add(protocol::RunStart{.upper = upper_boot, .has_age = has_age});
+      outbox.add(protocol::PairNotice{slot_at(millis(1000)), pair, Phase::kWaiting, {}, 0, kept_warrant});
+    });
+    run = kSecondRun;
+    reports = false;
+  }
+  void give_up() { say(protocol::GivenUp{kept(0, 1), 1}); }
+  void expect_in_doubt() {
+    EXPECT_THAT(stage.application.late, ElementsAre(is_late(0, fake::block_of(kUser, 0), kInDoubt)));
+  }
+};
+
+TEST_F(GiveUp, OfARunWithTheLatestMemoryFreesItsForebearsCopiesForGood) {
+  succeed(0, true);
+  give_up();
+  pass(millis(4));
+  EXPECT_EQ(confirmed_to(0, kFirstRun), Seqs{0});
+  restart_upper();
+  release_of(kFirstRun, 0, 2, 1);
+  EXPECT_EQ(confirmed_to(2, kFirstRun), Seqs{0});
+  EXPECT_THAT(stage.application.late, IsEmpty());
+}
+
+TEST_F(GiveUp, OfARunWithOlderMemoryFreesOnlyItsOwnCopies) {
+  succeed(1, true);
+  give_up();
+  expect_in_doubt();
+}
+
+TEST_F(GiveUp, OfARunThatCannotTellItsMemorysAgeFreesOnlyItsOwnCopies) {
+  succeed(0, false);
+  give_up();
+  expect_in_doubt();
+}
+
+TEST_F(GiveUp, OfARunThatServedBeforeItWasRecordedFreesOnlyItsOwnCopies) {
   release(0);
   begin(kSecondRun);
-  say(protocol::GivenUp{kept(0, 1), 1});
-  EXPECT_THAT(stage.application.late, ElementsAre(is_late(0, fake::block_of(kUser, 0), kInDoubt)));
+  give_up();
+  expect_in_doubt();
 }
 
 TEST_F(Runs, AfterARollbackTheRivalOfEachBlockComesLateAndItsUserEnds) {
