@@ -118,7 +118,7 @@ Each node's lines keep their order. `t_us` is true air time, and `deadline_us` m
 
 | node | `ev` |
 | --- | --- |
-| site | `attempt`, with its `end`, and maybe `gives_up` or `held_back`, and with `--all` a missed one's `sent_us`, when its last sample left; `air`, unless blank; `forgot` its devices and kept samples; `leave`, or `dismiss` on removal, after `seq` ACKs |
+| site | `attempt`, with its `end`, and maybe `gives_up` or `held_back`, and with `--all` its `sent_us`, when its last sample left; `air`, unless blank; `forgot` its devices and kept samples; `leave`, or `dismiss` on removal, after `seq` ACKs |
 | server | `hold`, in this `life` |
 | upper | `submit`, whose `digest` is of its encoding; `deliver`, maybe `in_doubt`; `recovered`, with `in_doubt` and `may_repeat`; `gap`, from `seq` up to `next`, maybe `given_up`; `orphan`; `end`, maybe `unsettled`, whose `seq` follows the last that this life passed; `undo`, when a start finds that the application has lost a `carrier`'s latest `calls`, each of which was a `deliver`, `recovered`, `gap` or `end` |
 | upper, with `--all` | `resume`, with a digest of the `ledger` that a start found for a `site`; `note`, for a change of it that has no other line |

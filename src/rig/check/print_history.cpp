@@ -88,7 +88,7 @@ std::string text_of(const protocol::Settings& settings, const HistoryFilter& fil
       if (!submission.empty() && !same_submission(settings, submission.back(), event)) finish_submission();
       submission.push_back(event);
     } else if constexpr (std::is_same_v<Event, history::StoredAttempt>) {
-      lines.add(event, filter.all_kinds && event.end == history::End::kMissed);
+      lines.add(event, filter.all_kinds);
     } else if constexpr (!kIsOneOf<Event, history::Report, history::Asked, history::Served>) {
       finish_submission();
       lines.add(event);

@@ -45,8 +45,8 @@ void from_json(const nlohmann::json& json, Event::Action& action) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, action, node, life, start, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockOffset, node, life, offset, doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryGap, node, life, from, to)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunFacts, live, time_scale, phy_modelled, pool_cpu_s, rig_cpu_s,
-                                   busiest_rig_thread, busiest_rig_share, server_busy_s,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunFacts, live, time_scale, monotonic_epoch_ns, phy_modelled, pool_cpu_s,
+                                   rig_cpu_s, busiest_rig_thread, busiest_rig_share, server_busy_s,
                                    pool_busy_ns_by_interval, fronthaul, faults, clocks, history_gaps,
                                    counters, drained, gave_up, cut_short, files)
 
@@ -95,6 +95,7 @@ RunFacts read_run_facts(const std::filesystem::path& run_dir) {
   try {
     nlohmann::json json = nlohmann::json::parse(std::ifstream(file));
     // Folders of earlier releases lack these.
+    json.emplace("monotonic_epoch_ns", 0);
     json.emplace("busiest_rig_thread", "");
     json.emplace("busiest_rig_share", 0);
     json.emplace("gave_up", false);

@@ -62,6 +62,8 @@ struct FronthaulFacts {
 struct RunFacts {
   bool live = false;
   double time_scale = 1;
+  /// Of `ranpool run`: when slot 0 began on CLOCK_MONOTONIC, so that a profile can be laid over the slots.
+  std::int64_t monotonic_epoch_ns = 0;
   bool phy_modelled = false;
   /// In wall seconds; a simulation gives the time that it charged, and all of its cores' time as
   /// `pool_cpu_s`.
