@@ -53,5 +53,6 @@ Those last blocks wait for a mark that the site can no longer send. So the manua
 keeper of the key file is told the count of sites before the nodes are, and derives all keys in one place. Without the store, a folder may not know the applied nodes, and
 a step would cut them off. So each node reports its version of the configuration, and a later one than the folder's holds the step up. A model found both while merging the two.
 
-**Not solved.** A node that starts with a file from before a revocation accepts the revoked key until it gets the new file. An alert and `ranpool keys status` name it.
-The simulator seals no ordinary datagram, so the search draws no change of keys.
+**Later.** The files alone let a node that started with an old one accept a revoked key. So [the store names the key](the-store-names-the-key.md) too.
+
+**Not solved.** The simulator seals no ordinary datagram, so the search draws no change of keys.

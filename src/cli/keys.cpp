@@ -7,7 +7,7 @@
 #include "live/system.h"
 #include "membership/map_store.h"
 #include "ops/key_files.h"
-#include "ops/key_withdrawals.h"
+#include "ops/key_record.h"
 
 namespace ranpool::cli {
 namespace {
@@ -49,7 +49,7 @@ bool has_reached_all(const Options& options, const Pool& pool, const ops::KeyFil
   for (;; live::sleep_for(live::kWallSecond / 4)) {
     const auto behind = daemon::nodes_without_keys(master, options.folder, pool.settings, pool.book, without);
     if (!behind.empty() && live::monotonic_now() < end) continue;
-    for (const auto& [node, why] : behind) fmt::print("{} {}\n", node.name(), why);
+    for (const auto& [node, lack] : behind) fmt::print("{} {}\n", node.name(), lack.why);
     return behind.empty();
   }
 }
@@ -65,26 +65,45 @@ void change(const Options& options, const std::function<void(ops::KeyFile&)>& al
              options.keys.string());
 }
 
-/// Adds the file's rotation to the pool's records, and what the folder's has to etcd's. Returns whether any
-/// has taken it.
-bool record_rotation(const Options& options, const Pool& pool, const ops::KeyFile& master) {
-  ops::KeyWithdrawals known(pool.settings.epoch);
-  if (master.previous) known.note({.key = master.key, .previous = master.previous});
-  bool is_recorded = false;
-  for (const auto& store : membership::open_withdrawal_stores(options.folder)) {
-    try {
-      membership::MapStore::Stored stored;
-      do {
-        stored = store->read({});
-        known.merge(stored.text.value_or(""));
-      } while (known.text() != stored.text.value_or("") && !store->replace(stored, known.text(), {}));
-      is_recorded = true;
-    } catch (const std::runtime_error& error) {
-      fmt::print("The old key is not recorded in {}: {}. Run this step again when that is mended.\n",
-                 store->name(), error.what());
+/// Changes the pool's record of its keys, in the folder and in etcd, and gives each what the other has.
+/// Returns why each that has not taken it could not, by whether it is the map's store.
+std::map<bool, std::string> change_record(const Options& options, const Pool& pool,
+                                          const std::function<void(ops::KeyRecord&)>& alter) {
+  const auto stores = membership::open_withdrawal_stores(options.folder);
+  ops::KeyRecord record(pool.settings.epoch);
+  std::map<bool, std::string> failures;
+  const auto for_each_store = [&](const std::function<void(membership::MapStore&)>& use) {
+    for (const auto& store : stores) {
+      try {
+        if (!failures.contains(store == stores.back())) use(*store);
+      } catch (const std::runtime_error& error) {
+        failures[store == stores.back()] = fmt::format("{}: {}", store->name(), error.what());
+      }
     }
-  }
-  return is_recorded;
+  };
+  for_each_store([&](membership::MapStore& store) { record.merge(store.read({}).text.value_or("")); });
+  alter(record);
+  for_each_store([&](membership::MapStore& store) {
+    membership::MapStore::Stored stored;
+    do {
+      stored = store.read({});
+      record.merge(stored.text.value_or(""));
+    } while (record.text() != stored.text.value_or("") && !store.replace(stored, record.text(), {}));
+  });
+  return failures;
+}
+
+/// Records what a step has done to the file. Returns whether the folder or etcd has taken it.
+bool record_step(const Options& options, const Pool& pool, const ops::KeyFile& master, const char* remedy) {
+  const auto failures = change_record(options, pool, [&](ops::KeyRecord& record) {
+    if (!record.allowed_of(master)) {
+      throw InputError(fmt::format("the pool has another master key than {}. Use the folder that has it",
+                                   (options.keys / ops::kMasterKeyFile).string()));
+    }
+    record.names_master() ? record.follow(master) : record.enter(master);
+  });
+  for (const auto& [is_store, why] : failures) fmt::print("This is not recorded in {}. {}.\n", why, remedy);
+  return failures.size() < membership::open_withdrawal_stores(options.folder).size();
 }
 
 bool asks_a_holder_of_master(const Options& options, const Pool& pool) {
@@ -98,7 +117,7 @@ void rotate(const Options& options, KeyStep step) {
   const Pool pool(options.folder, Pool::Store::kMayBeAway);
   change(options, [&](ops::KeyFile& master) {
     const ops::KeyFile before = master;
-    ops::take_step(master, step);
+    ops::take_step(master, step, pool.settings.epoch);
     if (step == KeyStep::kStage) return;
     if (master != before && !has_reached_all(options, pool, before)) {
       throw InputError(
@@ -106,8 +125,9 @@ void rotate(const Options& options, KeyStep step) {
                       "their files to them, or name them with --without",
                       before.version));
     }
-    // The file now forgets the old key, and in a stopped pool no node has seen the two together.
-    if (step == KeyStep::kRetire && !record_rotation(options, pool, before) && master != before &&
+    // All that were asked send with the new key, so none has to wait for its file. A stopped pool could not.
+    if (step == KeyStep::kRetire &&
+        !record_step(options, pool, master, "Run this step again when that is mended") && master != before &&
         !asks_a_holder_of_master(options, pool))
       throw InputError(
           "nothing has recorded the old key, so a start with an old `master` would let it back in");
@@ -138,9 +158,32 @@ void revoke(const Options& options) {
         throw InputError(site.name() + " has the master key: rotate that, from `ranpool keys stage` on");
       ++master.revoked[site.index()];
     }
+    record_step(options, pool, master, "The nodes record it once they have the new `master`");
   });
   if (pool.settings.dus) return;
   for (const NodeId site : sites) warn_of_master_beside(site, pool.book);
+}
+
+void enter(const Options& options) {
+  const Pool pool(options.folder, Pool::Store::kMayBeAway);
+  const std::filesystem::path file = options.keys / ops::kMasterKeyFile;
+  const ops::KeyFile master = ops::KeyFile::read(file);
+  for (const auto& [node, lack] : daemon::nodes_without_keys(master, options.folder, pool.settings, pool.book,
+                                                             nodes_named(options.without, pool))) {
+    if (!lack.serves_with_others || !pool.settings.has_master(node)) continue;
+    throw InputError(
+        fmt::format("{} {}, and would be cut off. Stop the pool first, or name the node with --without. To "
+                    "change the key while the pool runs, begin with `ranpool keys stage`",
+                    node.name(), lack.why));
+  }
+  const auto failures = change_record(options, pool, [&](ops::KeyRecord& record) {
+    record.enter(master);
+    if (!record.allowed_of(master)) throw InputError(file.string() + ": the pool has retired that key");
+  });
+  if (const auto store = failures.find(true); store != failures.end())
+    throw InputError(fmt::format("cannot use {}. Run this again when that is mended", store->second));
+  fmt::print("The pool now has the master key in {}, and refuses any other. Copy each file to its hosts.\n",
+             options.keys.string());
 }
 
 ExitStatus show_status(const Options& options) {
@@ -188,6 +231,12 @@ void add_key_commands(CLI::App& app, ExitStatus& status) {
   asking(add_verb("retire", "Step 3: refuse the old key"))->callback([options] {
     rotate(*options, KeyStep::kRetire);
   });
+  CLI::App* entering =
+      add_verb("enter", "Give a stopped pool a wholly new master key, from `ranpool keygen`");
+  entering->add_option("--without", options->without, "Running nodes that may be cut off")
+      ->delimiter(',')
+      ->type_name("NODE");
+  entering->callback([options] { enter(*options); });
   add_verb("revoke", "Refuse these sites' keys, and make them new ones", " site-7")
       ->callback([options] { revoke(*options); })
       ->add_option("SITE", options->sites, "As site-7")

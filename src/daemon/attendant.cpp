@@ -96,7 +96,8 @@ Attendant::Attendant(const Process& process)
   saving_.emplace([this](bool last) { look_after(last); });
   publish_keys();
   if (WithdrawalKeeper::is_for(process.nodes.front(), process.deployment.settings))
-    withdrawals_.emplace(process.options.folder, process.keys, process.news);
+    withdrawals_.emplace(process.options.folder, process.keys, process.news,
+                         [this] { key_log_.note(process_.keys.reports(), timebase_.now()); });
   reading_keys_.emplace([this](bool last) {
     if (last) return;
     for (const NodeId node : process_.nodes)

@@ -48,9 +48,10 @@ void ask_all(std::vector<Process>& processes) {
 /// Empty if it has the keys, and would have them after a restart.
 std::string fault_of(const Process& process, NodeId node, const ops::KeyFile& file) {
   const ops::KeyClaim& claim = process.claims.at(node);
-  if (claim.refuses_file)
-    return fmt::format("has version {}, and refuses its file: its log says why", claim.version);
-  if (claim.digest != file.digest()) return fmt::format("has other keys, of version {}", claim.version);
+  const char* const refusal = claim.refuses_file ? ", and refuses its file: its log says why" : "";
+  if (claim.digest != file.digest())
+    return fmt::format("has other keys, of version {}{}", claim.version, refusal);
+  if (claim.refuses_file) return fmt::format("has version {}{}", claim.version, refusal);
   return claim.is_proven(node, file, process.nonce)
              ? ""
              : "claims to have the keys, and cannot prove it: does another host answer for it?";
@@ -82,11 +83,9 @@ bool is_behind(const membership::PoolMap& pool_map, const std::vector<Process>& 
 
 }  // namespace
 
-std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
-                                                 const std::filesystem::path& folder,
-                                                 const protocol::Settings& settings,
-                                                 const live::AddressBook& book,
-                                                 const std::set<NodeId>& unasked) {
+std::map<NodeId, KeyLack> nodes_without_keys(const ops::KeyFile& master, const std::filesystem::path& folder,
+                                             const protocol::Settings& settings,
+                                             const live::AddressBook& book, const std::set<NodeId>& unasked) {
   const std::optional<membership::PoolMap> pool_map = try_pool_map(folder, settings, book);
   std::map<NodeId, live::Address> addresses = book.nodes;
   addresses.merge(pool_map ? std::map(pool_map->addresses()) : saved_addresses(folder, settings));
@@ -104,9 +103,9 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
   ask_all(processes);
 
   const bool knows_map = pool_map && !is_behind(*pool_map, processes, settings);
-  std::map<NodeId, std::string> behind;
+  std::map<NodeId, KeyLack> behind;
   const auto note_silent = [&](NodeId node, const std::string& why) {
-    if (!knows_map || pool_map->state(node) != membership::State::kOut) behind[node] = why;
+    if (!knows_map || pool_map->state(node) != membership::State::kOut) behind[node] = {why};
   };
   for (const Process& process : processes) {
     for (const NodeId node : process.nodes) {
@@ -114,11 +113,12 @@ std::map<NodeId, std::string> nodes_without_keys(const ops::KeyFile& master,
       if (!process.claims.contains(node)) {
         note_silent(node, process.silence);
       } else if (std::string fault = fault_of(process, node, file); !fault.empty()) {
-        behind[node] = std::move(fault);
+        const ops::KeyClaim& claim = process.claims.at(node);
+        behind[node] = {std::move(fault), claim.digest != file.digest() && !claim.refuses_file};
       } else if (process.claims.at(node).configuration > settings.version) {
-        behind[node] =
+        behind[node] = {
             fmt::format("has version {} of the configuration, whose nodes this folder does not know",
-                        process.claims.at(node).configuration);
+                        process.claims.at(node).configuration)};
       }
     }
   }

@@ -39,10 +39,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessFacts, epoch, time_scale,
 void KeyLog::note(const std::vector<ops::KeyReport>& reports, Nanos now) {
   const std::scoped_lock lock(mutex_);
   for (const ops::KeyReport& report : reports) {
-    const ops::KeyFile& file = report.file;
-    const auto [last, is_first] = versions_.try_emplace(report.node, file.version);
-    if (is_first || std::exchange(last->second, file.version) != file.version)
-      taken_.push_back({report.node, now, file.version, file.revoked});
+    const auto [found, is_first] = last_.try_emplace(report.node);
+    KeysTaken& last = found->second;
+    KeysTaken taken{report.node, now, report.file.version, last.revoked};
+    // Another thread's later report may have come first.
+    for (const auto& [site, times] : report.revoked)
+      taken.revoked[site] = std::max(taken.revoked[site], times);
+    if (is_first || taken.version != last.version || taken.revoked != last.revoked)
+      taken_.push_back(last = taken);
   }
 }
 

@@ -38,7 +38,7 @@ class KeyLog {
  private:
   mutable std::mutex mutex_;
   std::vector<KeysTaken> taken_;
-  std::map<NodeId, std::int64_t> versions_;
+  std::map<NodeId, KeysTaken> last_;
 };
 
 /// What one life of a process that was started by hand knows of the run. Times are on its own clock.

@@ -24,8 +24,12 @@ void add_to(MapStore& store, const MapStore::Stored& stored, const std::string& 
 
 }  // namespace
 
-WithdrawalKeeper::WithdrawalKeeper(const std::filesystem::path& folder, ops::KeyWatch& keys, live::News& news)
-    : keys_(keys), news_(news), stores_(membership::open_withdrawal_stores(folder)) {
+WithdrawalKeeper::WithdrawalKeeper(const std::filesystem::path& folder, ops::KeyWatch& keys, live::News& news,
+                                   std::function<void()> on_read)
+    : keys_(keys),
+      news_(news),
+      on_read_(std::move(on_read)),
+      stores_(membership::open_withdrawal_stores(folder)) {
   const auto end = std::chrono::steady_clock::now() + kPatienceAtStart;
   for (const auto& store : stores_) {
     std::promise<void> first_try;
@@ -42,13 +46,15 @@ WithdrawalKeeper::WithdrawalKeeper(const std::filesystem::path& folder, ops::Key
 
 bool WithdrawalKeeper::learn(MapStore& store, MapStore::Stored& stored, const std::stop_token& stop) try {
   stored = store.read(stop);
-  const bool is_old = keys_.withdraw(stored.text.value_or(""));
+  const bool is_old = keys_.learn(stored.text.value_or(""));
+  on_read_();
   if (!has_told_.exchange(is_old) && is_old) {
     // While it runs, the newest file is most likely on its way.
     news_.post(
         {!keys_.are_known,
          "its key file is old, and it refuses the keys in it that the pool has since revoked or retired. "
-         "Copy the newest `master` to this host"});
+         "Copy the newest `master` to this host. If the pool is to have this one as a wholly new key, run "
+         "`ranpool keys enter`"});
   }
   // Beside etcd, the folder has only what this host has seen.
   if (&store == stores_.back().get()) keys_.are_known = true;
@@ -64,7 +70,7 @@ void WithdrawalKeeper::keep(MapStore& store, std::promise<void> first_try, const
   bool has_read = learn(store, stored, stop);
   first_try.set_value();
   while (!stop.stop_requested()) {
-    if (has_read) add_to(store, stored, keys_.withdrawals(), stop);
+    if (has_read) add_to(store, stored, keys_.record(&store == stores_.back().get()), stop);
     membership::pause_for(keys_.are_known ? kBetweenLooks : kBetweenFirstTries, stop);
     has_read = !stop.stop_requested() && learn(store, stored, stop);
   }

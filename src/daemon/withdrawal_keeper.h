@@ -8,7 +8,7 @@
 
 namespace ranpool::daemon {
 
-/// Keeps a server's or an upper node's ops::KeyWithdrawals in its folder and in the map's store, and gives it
+/// Keeps a server's or an upper node's ops::KeyRecord in its folder and in the map's store, and gives it
 /// what those have when it starts. So a start with an old key file lets no revoked or retired key back in.
 class WithdrawalKeeper {
  public:
@@ -17,8 +17,9 @@ class WithdrawalKeeper {
   }
 
   /// It waits for the stores, but only briefly, since a peer can tell the node too. `keys` and `news` outlive
-  /// it.
-  WithdrawalKeeper(const std::filesystem::path& folder, ops::KeyWatch& keys, live::News& news);
+  /// it. `on_read` is called from other threads, as soon as `keys` has what a store has said.
+  WithdrawalKeeper(const std::filesystem::path& folder, ops::KeyWatch& keys, live::News& news,
+                   std::function<void()> on_read);
 
  private:
   void keep(membership::MapStore& store, std::promise<void> first_try, const std::stop_token& stop);
@@ -27,6 +28,7 @@ class WithdrawalKeeper {
 
   ops::KeyWatch& keys_;
   live::News& news_;
+  std::function<void()> on_read_;
   std::atomic<bool> has_told_ = false;
   std::vector<std::unique_ptr<membership::MapStore>> stores_;
   std::vector<std::jthread> threads_;  ///< one for each, since either may hang

@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kLongestWord = 64;
+constexpr std::size_t kDigitsOfAName = 16;
 // Far more steps than anyone takes, and far from an overflow.
 constexpr int kMostSteps = 1'000'000'000;
 
@@ -27,10 +28,21 @@ std::string lines_before_version(const KeyFile& file) {
   if (file.next) text += fmt::format("next {}\n", node::to_hex(*file.next));
   if (file.previous) text += fmt::format("previous {}\n", node::to_hex(*file.previous));
   for (const auto& [site, times] : file.revoked) text += fmt::format("revoked {} {}\n", site, times);
+  for (const std::string& name : file.earlier) text += fmt::format("earlier {}\n", name);
   return text;
 }
 
 }  // namespace
+
+std::string name_of_key(const node::Key& key, std::int64_t epoch) {
+  return node::to_hex(node::derive_key(key, fmt::format("name in epoch {}", epoch)))
+      .substr(0, kDigitsOfAName);
+}
+
+bool is_name_of_key(std::string_view word) {
+  return word.size() == kDigitsOfAName &&
+         word.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
 
 // The version comes last, so that no file that is cut short reads as one with fewer revocations. It begins
 // with a word, so that a release that knows of none refuses it.
@@ -68,6 +80,9 @@ KeyFile KeyFile::read(const fs::path& file) {
     const int site = number_from(0);
     if (!keys.revoked.emplace(site, number_from(1)).second) throw refusal(damaged);
   }
+  for (; word == "earlier"; word = next_word()) {
+    if (!is_name_of_key(keys.earlier.emplace_back(next_word()))) throw refusal(damaged);
+  }
   if (word != "version") throw refusal(damaged);
   keys.version = number_from(1);
   if (!next_word().empty()) throw refusal(damaged);
@@ -99,6 +114,11 @@ KeyFile KeyFile::of_site(int site) const {
   if (next) its.next = node::derive_site_key(*next, site, revocations);
   if (previous) its.previous = node::derive_site_key(*previous, site, revocations);
   return its;
+}
+
+std::vector<node::Key> KeyFile::keys() const {
+  if (previous) return {*previous, key};
+  return next ? std::vector{key, *next} : std::vector{key};
 }
 
 std::string KeyFile::digest() const {

@@ -1,10 +1,15 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "node/keys.h"
 
 namespace ranpool::ops {
+
+/// Stands for a master key in one pool's KeyRecord, and is no secret.
+std::string name_of_key(const node::Key& key, std::int64_t epoch);
+bool is_name_of_key(std::string_view word);
 
 /// What one file of keys says: the master's, or a site's. At version 0 it is a bare key, as in every release.
 struct KeyFile {
@@ -15,6 +20,8 @@ struct KeyFile {
   std::optional<node::Key> previous = {};
   /// In the master's: how often each site's key has been revoked.
   std::map<int, int> revoked = {};
+  /// In the master's: the names of the last keys that it has retired, the oldest first.
+  std::vector<std::string> earlier = {};
   /// Of the folder, when this file last changed.
   std::int64_t version = 0;
 
@@ -27,6 +34,8 @@ struct KeyFile {
   /// The file that this master gives a site.
   KeyFile of_site(int site) const;
   std::optional<node::Key> also_accepted() const { return next ? next : previous; }
+  /// The older first.
+  std::vector<node::Key> keys() const;
   /// Stands for all but the version, and is no secret.
   std::string digest() const;
 

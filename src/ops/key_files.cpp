@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A record that has missed more rotations than that takes a `ranpool keys enter`.
+constexpr std::size_t kMostEarlier = 64;
 constexpr const char* kOfAnotherMaster = " was made from a master key that is not in this folder";
 
 // On a file, since a folder's lock holds on one host only. The file goes with the lock, so that it stays
@@ -86,7 +88,7 @@ int generate_keys(const fs::path& folder, int sites) {
   return static_cast<int>(missing.size());
 }
 
-void take_step(KeyFile& master, KeyStep step) {
+void take_step(KeyFile& master, KeyStep step, std::int64_t epoch) {
   switch (step) {
     case KeyStep::kStage:
       if (master.previous)
@@ -101,6 +103,8 @@ void take_step(KeyFile& master, KeyStep step) {
       return;
     case KeyStep::kRetire:
       if (master.next) throw InputError("the old key is still in use: run `ranpool keys switch` first");
+      if (master.previous) master.earlier.push_back(name_of_key(*master.previous, epoch));
+      if (master.earlier.size() > kMostEarlier) master.earlier.erase(master.earlier.begin());
       master.previous.reset();
       return;
   }

@@ -20,8 +20,9 @@ int generate_keys(const std::filesystem::path& folder, int sites);
 
 /// The steps of a rotation, in their order. Nodes that are one step apart understand each other.
 enum class KeyStep : std::uint8_t { kStage, kSwitch, kRetire };
-/// A step that was the last one changes nothing. Throws InputError for one that is out of turn.
-void take_step(KeyFile& master, KeyStep step);
+/// A step that was the last one changes nothing. Throws InputError for one that is out of turn. `epoch`
+/// is the pool's.
+void take_step(KeyFile& master, KeyStep step, std::int64_t epoch);
 
 /// Lets `change` alter the master, gives that the next version if it did, and makes the sites' files follow
 /// it, also those that a crash has left behind. Returns the names of the files that it wrote. Throws

@@ -53,7 +53,7 @@ bool KeyClaim::is_proven(NodeId node, const KeyFile& file, const node::Key& nonc
 std::string write_key_claims(const std::vector<KeyReport>& reports, std::uint32_t configuration,
                              std::int64_t map_version, const node::Key& nonce) {
   std::string page;
-  for (const auto& [node, file, refuses_file, is_its_sites] : reports) {
+  for (const auto& [node, file, refuses_file, is_its_sites, revoked] : reports) {
     const KeyClaim claim{file.version, file.digest(), refuses_file, configuration, map_version};
     page += fmt::format("{} {}\n", line_of(node, claim), proof_of(node, claim, file, nonce));
   }

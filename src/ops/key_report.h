@@ -22,6 +22,8 @@ struct KeyReport {
   KeyFile file;
   bool refuses_file = false;
   bool is_its_sites = false;
+  /// As in the file, with those that only the pool's record has yet.
+  std::map<int, int> revoked = {};
 };
 
 /// What a node says of them on that page. Anybody could, so a rotation goes only by what is proven.

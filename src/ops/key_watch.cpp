@@ -27,7 +27,7 @@ KeyWatch::KeyWatch(Options options) : options_(std::move(options)) {
         options_.has_dus && node.kind() == NodeKind::kUpper ? NodeId::site(node.index()) : node;
     sources_.push_back({node, owner, read(owner)});
   }
-  for (const Source& source : sources_) withdrawals_.note(source.taken);
+  for (const Source& source : sources_) record_.follow(source.taken);
   hold();
 }
 
@@ -43,17 +43,20 @@ void KeyWatch::cover(int site_count) {
   hold();
 }
 
-std::string KeyWatch::withdrawals() const {
+std::string KeyWatch::record(bool is_for_store) const {
   const std::scoped_lock lock(mutex_);
-  return withdrawals_.text();
+  KeyRecord record = record_;
+  if (is_for_store && !record.names_master()) record.enter(sources_.front().taken);
+  return record.text();
 }
 
-bool KeyWatch::withdraw(const std::string& text) {
+bool KeyWatch::learn(const std::string& text) {
   std::unique_lock lock(mutex_);
   const KeyFile master = sources_.front().taken;
-  const std::optional<KeyFile> before = withdrawals_.without_them(master);
-  withdrawals_.merge(text);
-  const std::optional<KeyFile> after = withdrawals_.without_them(master);
+  const std::optional<KeyFile> before = record_.allowed_of(master);
+  record_.merge(text);
+  record_.follow(master);
+  const std::optional<KeyFile> after = record_.allowed_of(master);
   lock.unlock();
   if (after != before) hold();
   return after != master;
@@ -61,15 +64,15 @@ bool KeyWatch::withdraw(const std::string& text) {
 
 KeyWatch::BySite KeyWatch::revoked() const {
   const std::scoped_lock lock(mutex_);
-  return withdrawals_.without_them(sources_.front().taken).value_or(KeyFile{}).revoked;
+  return record_.allowed_of(sources_.front().taken).value_or(KeyFile{}).revoked;
 }
 
 bool KeyWatch::revoke(const BySite& sites) {
   KeyFile master = reports().front().file;
   master.revoked = sites;
-  KeyWithdrawals told(options_.epoch);
-  told.note(master);
-  return withdraw(told.text());
+  KeyRecord told(options_.epoch);
+  told.follow(master);
+  return learn(told.text());
 }
 
 void KeyWatch::hold() {
@@ -86,7 +89,7 @@ void KeyWatch::hold() {
       add_site(source.owner.index(), source.taken);
       continue;
     }
-    const std::optional<KeyFile> master = withdrawals_.without_them(source.taken);
+    const std::optional<KeyFile> master = record_.allowed_of(source.taken);
     if (!master) continue;
     used.pool = node::derive_pool_key(master->key);
     if (const auto other = master->also_accepted()) also_accepted.pool = node::derive_pool_key(*other);
@@ -101,14 +104,18 @@ bool KeyWatch::take_if_newer(Source& source) {
   if (std::error_code unknown; is_fifo(file, unknown)) return false;
   KeyFile found = read(source.owner);
   if (found == source.taken) return false;
+  const std::scoped_lock lock(mutex_);
+  const auto is_foreign = [&](const KeyFile& keys) {
+    return source.owner.kind() != NodeKind::kSite && !record_.allowed_of(keys);
+  };
   // Another bare key is for the next start of the whole pool. The same version mends a copy of the wrong
   // file.
-  if (!source.is_unproven && (found.version == 0 || found.version < source.taken.version)) {
-    throw InputError(fmt::format("{}: its version, {}, is no later. A restart would take it all the same",
-                                 file.string(), found.version));
+  if (!source.is_unproven && !is_foreign(source.taken) &&
+      (found.version == 0 || found.version < source.taken.version)) {
+    throw InputError(fmt::format("{}: its version, {}, is no later", file.string(), found.version));
   }
-  const std::scoped_lock lock(mutex_);
-  withdrawals_.note(found);
+  if (is_foreign(found)) throw InputError(file.string() + ": the map's store names another master key");
+  record_.follow(found);
   source.taken = std::move(found);
   source.heard.reset();
   return true;
@@ -155,10 +162,10 @@ std::vector<KeyReport> KeyWatch::reports() const {
   all.reserve(sources_.size());
   const std::scoped_lock lock(mutex_);
   for (const Source& source : sources_) {
-    const bool is_old =
-        source.owner.kind() != NodeKind::kSite && withdrawals_.without_them(source.taken) != source.taken;
-    all.push_back(
-        {source.node, source.taken, is_old || !source.refusal.empty(), source.owner != source.node});
+    const std::optional<KeyFile> allowed =
+        source.owner.kind() == NodeKind::kSite ? source.taken : record_.allowed_of(source.taken);
+    all.push_back({source.node, source.taken, allowed != source.taken || !source.refusal.empty(),
+                   source.owner != source.node, allowed.value_or(source.taken).revoked});
   }
   return all;
 }

@@ -7,8 +7,8 @@
 #include "node/held_keys.h"
 #include "node/revocations.h"
 #include "ops/key_file.h"
+#include "ops/key_record.h"
 #include "ops/key_report.h"
-#include "ops/key_withdrawals.h"
 
 namespace ranpool::ops {
 
@@ -39,10 +39,12 @@ class KeyWatch final : public node::Revocations {
   /// The pool now has so many sites. Another thread than that of `look` may say so, and waits for no disk.
   void cover(int site_count);
 
-  // For a node that has the master, from any thread. The texts are those of KeyWithdrawals.
-  std::string withdrawals() const;
-  /// Stops using those keys, whatever its file says. Returns whether the file has any of them.
-  bool withdraw(const std::string& text);
+  // For a node that has the master, from any thread. The texts are those of KeyRecord.
+  /// With `is_for_store`, a record that names no master yet names this node's. The node learns that only from
+  /// the store, where another start may come first.
+  std::string record(bool is_for_store = false) const;
+  /// Stops using the keys that this does not allow, whatever its file says. Returns whether the file has any.
+  bool learn(const std::string& text);
   BySite revoked() const override;
   bool revoke(const BySite& sites) override;
 
@@ -64,7 +66,7 @@ class KeyWatch final : public node::Revocations {
   mutable std::mutex mutex_;
   Options options_;
   std::vector<Source> sources_;
-  KeyWithdrawals withdrawals_{options_.epoch};
+  KeyRecord record_{options_.epoch};
   node::HeldKeys held_;
 };
 

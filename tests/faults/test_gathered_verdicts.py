@@ -70,9 +70,9 @@ class GatheredVerdicts(FaultTest):
         copy_to(*pool.nodes)
         pool.start()
         serve(pool)
-        keys(pool, "revoke", "site-0")
         times = [air_time(pool)]
-        hand_out(pool, *pool.servers, pool.upper)
+        keys(pool, "revoke", "site-0")
+        pool.until("the store has told them", lambda: all(n.metric("key_file_refused") for n in pool.servers))
         times.append(air_time(pool))
         missed = pool.site.metric("refused_for_no_answer_total")
         pool.until(

@@ -5,7 +5,7 @@ import shutil
 import socketserver
 import threading
 
-from harness import FaultTest, Node, Pool, now, open_bug, ranpool
+from harness import FaultTest, Node, Pool, now, ranpool
 from harness.growth import apply, expect_all_served, join, wanted
 from harness.keys import KEYS, STEPS, copy_to, file_of, give_own_keys, hand_out, keys, rejected
 from harness.tools import REFUSED
@@ -184,9 +184,9 @@ class KeyChanges(FaultTest):
         stolen = pool.sites[1]
         keys(pool, "stage")
         hand_out(pool, *pool.nodes)
-        keys(pool, "revoke", stolen.name)
         # So that the servers acknowledge blocks of which the upper node has no word from the site.
-        heal = pool.cut_from_etcd(pool.upper)
+        heal = pool.cut_from_etcd(*pool.servers, pool.upper)
+        keys(pool, "revoke", stolen.name)
         copy_to(pool.upper)
         pool.until("it has the file", lambda: pool.upper.metric("key_version") == 2)
         pool.serve(10, stolen)
@@ -284,7 +284,8 @@ class KeyChanges(FaultTest):
         keys(pool, "revoke", stolen.name)
         hand_out(pool, *office)
         pool.expect("it hears nobody", lambda: stolen.get("/readyz")[0] == 503)
-        pool.allow(3, lambda: all((node.folder / "withdrawn-keys.txt").exists() for node in office))
+        records = [node.folder / "withdrawn-keys.txt" for node in office]
+        pool.until("it is recorded", lambda: all("revoked" in record.read_text() for record in records))
         for node in office:
             pool.power_off(node)
             file_of(node).write_text(old_master)
@@ -296,12 +297,11 @@ class KeyChanges(FaultTest):
     def return_after(self, steps: list[list[str]]) -> tuple[Pool, Node]:
         """A server is off through those commands, and starts with its old file. So does site-1."""
         pool = self.with_own_keys(Pool(sites=2, etcd=True))
-        etcd, off = pool.etcd, [pool.servers[0], pool.sites[1]]
+        off = [pool.servers[0], pool.sites[1]]
         pool.kill(*off)
         for step in steps:
             keys(pool, *step)
             hand_out(pool, *pool.running())
-        pool.allow(3, lambda: etcd and etcd.text("/withdrawn-keys"))
         pool.start(off[0])
         pool.until("it runs", off[0].metrics)
         pool.allow(3, lambda: "its key file is old" in off[0].log())
@@ -324,19 +324,17 @@ class KeyChanges(FaultTest):
 
     def test_key_that_was_retired_in_a_stopped_pool_stays_refused(self) -> None:
         pool = self.with_own_keys(Pool(servers=2, sites=2, etcd=True))
-        etcd, stolen = pool.etcd, pool.sites[1]
-        assert etcd
+        stolen = pool.sites[1]
         stolen_key = file_of(stolen).read_text()
         for step in STEPS[:2]:
             keys(pool, step)
             hand_out(pool, *pool.nodes)
         old_master = (KEYS / "master").read_text()
         keys(pool, "retire")
-        pool.allow(0.3, lambda: etcd and etcd.text("/withdrawn-keys"))
         pool.stop(*pool.nodes)
         copy_to(*pool.nodes)
         pool.start()
-        pool.expect("it is recorded", lambda: etcd and "retired" in etcd.text("/withdrawn-keys"))
+        pool.serve()
         pool.stop(*pool.nodes)
         for node in pool.servers + pool.uppers:
             file_of(node).write_text(old_master)
@@ -385,7 +383,6 @@ class KeyChanges(FaultTest):
         pool.expect("it is recorded", lambda: "not recorded" not in keys(pool, "retire", without).output)
         self.expect_old_master_refused(pool)
 
-    @open_bug("S2006")
     def test_key_that_was_retired_in_a_stopped_pool_is_refused_before_any_node_has_the_new_one(self) -> None:
         pool, without = self.stopped_pool()
         keys(pool, "stage")
@@ -394,16 +391,46 @@ class KeyChanges(FaultTest):
         pool.start()
         self.assertFalse(pool.allow_service(1), "the retired key serves")
 
-    @open_bug("S2800")
+    def test_key_that_was_revoked_in_a_stopped_pool_is_refused_before_any_node_has_the_new_file(self) -> None:
+        pool, _ = self.stopped_pool()
+        keys(pool, "revoke", pool.site.name)
+        pool.start()
+        self.assertFalse(pool.allow_service(1), "the revoked key serves")
+
     def test_key_that_an_earlier_release_retired_stays_refused(self) -> None:
         pool, _ = self.stopped_pool()
-        # All that a rotation under 0.7.0 leaves behind.
+        assert pool.etcd
+        # All that a rotation under 0.7.0 leaves behind, which kept no record.
+        pool.etcd.put("/withdrawn-keys", "")
+        for node in pool.nodes:
+            (node.folder / "withdrawn-keys.txt").unlink(missing_ok=True)
         shutil.rmtree(KEYS)
         KEYS.mkdir(0o700)
         (KEYS / "master").touch(0o600)
         (KEYS / "master").write_text(f"key {'5a' * 16}\nversion 3\n")
         ranpool("keygen", "--sites", 1, "--out", KEYS)
         self.expect_old_master_refused(pool)
+
+    def test_wholly_new_key_serves_only_once_it_is_entered(self) -> None:
+        pool = self.with_own_keys(Pool(servers=2))
+        old_master = (KEYS / "master").read_text()
+        shutil.rmtree(KEYS)
+        ranpool("keygen", "--sites", 1, "--out", KEYS)
+        self.expect_refusal(pool, "enter", REFUSED, "would be cut off")
+        self.assertIn("another master key", keys(pool, "revoke", pool.site.name, check=False).output)
+        pool.expect_service()
+        pool.stop(*pool.nodes)
+        copy_to(*pool.nodes)
+        pool.start()
+        self.assertFalse(pool.allow_service(0.3), "a key serves that the store does not name")
+        pool.expect("it names the step", lambda: "ranpool keys enter" in pool.upper.log())
+        keys(pool, "enter")
+        pool.expect_service()
+        server = pool.servers[0]
+        pool.stop(server)
+        file_of(server).write_text(old_master)
+        pool.start(server)
+        pool.expect("it refuses the old key", lambda: server.metrics() and server.metric("key_file_refused"))
 
     def test_revocation_from_an_older_copy_of_the_keys_undoes_none(self) -> None:
         pool = self.with_own_keys(Pool(servers=2, sites=3))

@@ -92,6 +92,8 @@ class SlowStop(FaultTest):
         # Longer than the test's patience.
         server.host.fail_disk(str(server.keys), sync_s=100)
         before = server.metric("key_version")
+        # So that only its file tells it.
+        pool.cut_from_etcd(server)
         keys(pool, "revoke", pool.sites[1].name)
         copy_to(server)
         pool.expect("it refuses the revoked key", lambda: rejected(server))

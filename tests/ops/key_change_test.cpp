@@ -53,7 +53,7 @@ class KeyChange : public testing::Test {
   KeyChange() { generate_keys(folder, kSites); }
 
   std::vector<std::string> take(KeyStep step) const {
-    return change_keys(folder, [step](KeyFile& keys) { take_step(keys, step); });
+    return change_keys(folder, [step](KeyFile& keys) { take_step(keys, step, kEpoch); });
   }
   std::vector<std::string> revoke(int site) const {
     return change_keys(folder, [site](KeyFile& keys) { ++keys.revoked[site]; });
@@ -63,37 +63,6 @@ class KeyChange : public testing::Test {
   const fs::path folder = temp.path() / "keys";
   const fs::path master = folder / kMasterKeyFile;
 };
-
-TEST_F(KeyChange, AKeyIsRetiredThoughEachFileIsTakenAtAStart) {
-  const auto record_of_a_life = [&](const std::string& record) {
-    Process life(folder, kServer);
-    life.watch.withdraw(record);
-    return life.watch.withdrawals();
-  };
-  const auto is_old = [&](const KeyFile& file, const std::string& record) {
-    KeyWithdrawals known(kEpoch);
-    known.merge(record);
-    return known.without_them(file) != file;
-  };
-  const KeyFile first = KeyFile::read(master);
-  take(KeyStep::kStage);
-  const std::string staged = record_of_a_life("");
-  take(KeyStep::kSwitch);
-  const std::string switched = record_of_a_life("");
-  EXPECT_FALSE(is_old(first, record_of_a_life(staged)));
-  take(KeyStep::kRetire);
-  const KeyFile second = KeyFile::read(master);
-  for (const std::string& record : {staged, switched}) {
-    EXPECT_TRUE(is_old(first, record_of_a_life(record)));
-    EXPECT_FALSE(is_old(second, record_of_a_life(record)));
-  }
-  // The file that ended the first rotation is never taken.
-  take(KeyStep::kStage);
-  take(KeyStep::kSwitch);
-  const std::string later = record_of_a_life(switched);
-  EXPECT_TRUE(is_old(first, later));
-  EXPECT_FALSE(is_old(second, later));
-}
 
 TEST_F(KeyChange, ABareKeyGivesTheKeysThatItAlwaysHas) {
   const node::Key key = node::random_key();
