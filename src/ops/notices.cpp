@@ -74,6 +74,8 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::rx_early, warn, "sample datagrams came early: compare the clocks"},
           {Counter::stalls, warn, "stalls of over 250 us: see `ranpool doctor`"},
           {Counter::refused_memory, warn, "blocks refused for held memory: are the upper layers confirming?"},
+          {Counter::refused_disk, warn,
+           "blocks refused since ACKs wait for its disk: is that slow, full or failing?"},
           {Counter::refused_warrant, warn,
            "blocks refused since their site was removed or replaced, or must first reach its upper node"},
           {Counter::refused_alone, warn, "blocks refused since no other server answers, to hold a copy"},

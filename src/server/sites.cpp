@@ -80,8 +80,8 @@ void Sites::on_missing_soft_state(Site& site) {
 void Sites::echo(Site& site) const {
   if (site.heard <= site.echoed) return;
   const bool caught_up = site.planned >= site.behind_until && site.heard <= site.planned + kPlanGapSlots;
-  protocol::Presence presence{site.heard, peers_.any_up() && warrants_.knows(site.index), caught_up,
-                              leaving_};
+  protocol::Presence presence{site.heard, peers_.any_up() && warrants_.knows(site.index) && !is_disk_sick_,
+                              caught_up, leaving_};
   if (relayer_.misses_upper_of(site.index)) presence.signs |= protocol::Presence::kUpper;
   if (peers_.is_cut_from(site.partner)) presence.signs |= protocol::Presence::kPartner;
   presence.signs |= peers_.host().signs();

@@ -71,6 +71,8 @@ class Sites {
   /// From the site's pair: it drains, or it stands by while it has other sites and some server may have none.
   bool wants_to_go(const Site& site) const;
   void set_leaving(bool leaving) { leaving_ = leaving; }
+  /// It can acknowledge nothing then, and its sites go to other servers if there are any.
+  void set_disk_sick(bool is_sick) { is_disk_sick_ = is_sick; }
   /// Returns when the next batch is due.
   Nanos flush();
 
@@ -91,6 +93,7 @@ class Sites {
   int load_ = 0;  ///< this shard's part of Presence::load
   Slot weighed_ = slot_at(kLongAgo);
   bool leaving_ = false;
+  bool is_disk_sick_ = false;
 };
 
 }  // namespace ranpool::server

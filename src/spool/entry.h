@@ -11,8 +11,9 @@ struct Entry {
   protocol::Origin origin;
   protocol::AttemptId attempt;  ///< its latest
   bool at_mark = false;
-  protocol::Snr snr;      ///< not kept on the disk
-  bool is_hosts = false;  ///< it is in one of the host's queues, and changes only under their lock
+  protocol::Snr snr;       ///< not kept on the disk
+  bool is_hosts = false;   ///< it is in one of the host's queues, and changes only under their lock
+  bool is_synced = false;  ///< kept up only where ACKs wait for it
   Nanos spool_due = 0;
   protocol::ListHook spool_hook;
 

@@ -61,14 +61,18 @@ Format::Format(const Owner& owner, std::uint32_t version) : owner_(owner) {
 }
 
 std::size_t Format::append(std::uint8_t* write, std::size_t size, protocol::Copy copy, Bytes block) const {
-  WireWriter out(write + size);
-  if (size == 0) out.put_bytes(header_);
+  WireWriter out(write + (size == 0 ? begin(write) : size));
   const std::uint8_t* start = out.at();
   copy.length = static_cast<std::uint32_t>(block.size());
   out.put(kRecordTag, Record{copy});
   out.put_bytes(block);
   seal(out, start, seed_);
   return out.at() - write;
+}
+
+std::size_t Format::begin(std::uint8_t* write) const {
+  std::ranges::copy(header_, write);
+  return kHeaderBytes;
 }
 
 Bytes Format::pad(std::uint8_t* write, std::size_t size) {

@@ -56,6 +56,8 @@ class Format {
   }
   /// Adds a record to a write of `size` bytes so far, and returns its new size. There must be room.
   std::size_t append(std::uint8_t* write, std::size_t size, protocol::Copy copy, Bytes block) const;
+  /// Begins a write that needs no record, and returns its size.
+  std::size_t begin(std::uint8_t* write) const;
   /// Completes a write.
   static Bytes pad(std::uint8_t* write, std::size_t size);
 

@@ -11,9 +11,10 @@ HostSpool::HostSpool(const protocol::Settings& settings, NodeId server, node::Ho
   node::Disk* disk = host.disk();
   for (const Counter gauge : {Counter::spool_foreign_files, Counter::spool_unread})
     context_.counters.set(gauge, 0);
+  context_.counters.set(Counter::disk_sick, settings.acks_after_disk() ? 1 : 0);
   if (disk == nullptr) return;
   if (settings.spool.bytes > 0 || disk->may_have_more() || !disk->files().empty())
-    log_.emplace(context_, *disk);
+    log_.emplace(context_, *disk, settings.acks_after_disk() ? &watch_ : nullptr);
 }
 
 void HostSpool::restore(Log::Keep keep) {
@@ -42,14 +43,23 @@ std::size_t HostSpool::note_held(int shard, std::size_t bytes) {
   return sum - bytes;
 }
 
-bool HostSpool::step(Nanos now, std::size_t held_bytes) {
-  if (!log_) return false;
-  context_.now = now;
+HostSpool::Progress HostSpool::step(Nanos now, std::size_t held_bytes) {
+  if (!log_) return {};
   const std::scoped_lock lock(lock_);
+  // Another shard's turn may have begun later than this one.
+  context_.now = std::max(context_.now, now);
   watch_the_bound();
   const bool more = log_->step(due_, held_bytes);
   context_.counters.set(Counter::spool_bytes, static_cast<std::int64_t>(log_->bytes()));
-  return more;
+  if (context_.settings.acks_after_disk())
+    context_.counters.set(Counter::disk_sick, watch_.is_sick() ? 1 : 0);
+  return {more, log_->is_awaited(), log_->synced_writes()};
+}
+
+bool HostSpool::is_synced(const Entry& entry) {
+  if (!entry.is_hosts) return false;
+  const std::scoped_lock lock(lock_);
+  return entry.is_synced && !log_->may_have_lost();
 }
 
 void HostSpool::watch_the_bound() {

@@ -8,7 +8,8 @@
 namespace ranpool::spool {
 
 /// A server's one log, whatever the number of its shards. They hand it the blocks that fall due, which is
-/// seldom while the upper layers run, and the first of them writes.
+/// seldom while the upper layers run, and the first of them writes. Where ACKs wait for the disk, every block
+/// is due at once, and any shard writes.
 class HostSpool {
  public:
   /// It does nothing if the host has no disk, and only reads if the settings allow no space. `host` is the
@@ -30,8 +31,16 @@ class HostSpool {
   void take(Queue& blocks);
   /// Returns the memory that all other shards hold.
   std::size_t note_held(int shard, std::size_t bytes);
-  /// For the first shard. Returns whether there is more to do at once.
-  bool step(Nanos now, std::size_t held_bytes);
+  struct Progress {
+    bool has_more = false;    ///< to do at once
+    bool is_awaited = false;  ///< as Log::is_awaited
+    std::uint64_t synced_writes = 0;
+  };
+  Progress step(Nanos now, std::size_t held_bytes);
+
+  // These are for where ACKs wait for the disk. A server without one lags for ever.
+  const DiskWatch& watch() const { return watch_; }
+  bool is_synced(const Entry& entry);
 
  private:
   void watch_the_bound();
@@ -40,6 +49,7 @@ class HostSpool {
   std::vector<Log::Keep> keepers_;
   std::vector<std::atomic<std::size_t>> held_;
   SpinLock lock_;
+  DiskWatch watch_{context_.timing};
   std::optional<Log> log_;
   Queue due_;
   Nanos watched_ = kNever;

@@ -12,9 +12,11 @@ constexpr std::size_t kLargestWrite = std::size_t{4} << 20;
 constexpr std::size_t kFilesInASpool = 32;
 // More than a full spool needs. Beyond this, the short files that failed writes leave are merged.
 constexpr std::size_t kSpareFiles = 4 * kFilesInASpool;
-// A sync costs much the same whatever it carries.
+// A sync costs much the same whatever it carries. There is no such pause where ACKs wait.
 constexpr Nanos kWriteInterval = millis(4);
 constexpr Nanos kLongestRetryInterval = millis(256);
+// The uplink may be waiting for the disk to be mended.
+constexpr Nanos kLongestAwaitedRetryInterval = millis(16);
 // Making and removing a file for each straggler would cost three syncs in place of one.
 constexpr Nanos kKeepOpen = millis(1000);
 // About 10 us of a turn, from memory that has gone cold.
@@ -23,9 +25,10 @@ constexpr int kBlocksPerStep = 64;
 
 }  // namespace
 
-Log::Log(protocol::Context& context, Disk& disk)
+Log::Log(protocol::Context& context, Disk& disk, DiskWatch* watch)
     : context_(context),
       disk_(disk),
+      watch_(watch),
       format_(owner_of(context.settings, context.self, disk.epoch())),
       limit_(context.settings.spool.bytes),
       file_bytes_(limit_ / kFilesInASpool),
@@ -56,6 +59,7 @@ void Log::restore(const Keep& keep, Queue& due) {
       all_kept = all_kept && entry != nullptr;
       if (entry == nullptr) return;
       entry->spool_hook.unlink();
+      entry->is_synced = true;
       file.blocks.push_back(*entry);
     };
     const Reading reading = format_.read(contents->bytes, take);
@@ -65,7 +69,10 @@ void Log::restore(const Keep& keep, Queue& due) {
     is_unread_ |= is_unread;
     if (is_unread || reading == Reading::kOtherPool || !contents->is_synced) {
       ++left_alone;
-      for (Entry& entry : file.blocks) entry.spool_due = kNever;
+      for (Entry& entry : file.blocks) {
+        entry.spool_due = kNever;
+        entry.is_synced = false;
+      }
       if (limit_ > 0) due.splice(due.end(), file.blocks);
       continue;
     }
@@ -111,12 +118,23 @@ bool Log::step(Queue& due, std::size_t held_bytes) {
   bool more = gather(due, gathering_->fresh, limit_ - reserve);
   const bool is_wasteful = bytes_ > held_bytes + held_bytes / 2 + reserve || files_.size() > kSpareFiles;
   // Moved, and not made due again, so that a file which is still there stays until its blocks are synced.
-  const bool may_be_lost = note_losses();
-  if (!more && (may_be_lost || (is_wasteful && files_.size() > 1))) {
+  may_have_lost_ = note_losses();
+  // A write that ACKs wait for must stay short.
+  const bool may_move = watch_ == nullptr || may_have_lost_ || gathering_->moved.empty();
+  if (!more && may_move && (may_have_lost_ || (is_wasteful && files_.size() > 1))) {
     more = gather(files_.front().blocks, gathering_->moved, limit_);
   }
   if (!busy_) order();
+  if (watch_ != nullptr) tell_watch(due);
   return more;
+}
+
+bool Log::is_full() const { return bytes_ + file_bytes_ > limit_ - limit_ / 8; }
+
+void Log::tell_watch(const Queue& due) {
+  const Nanos first_due = due.empty() ? kNever : due.front().spool_due;
+  watch_->look(context_.now, {.oldest = std::min({oldest(), first_due, busy_ ? began_ : kNever}),
+                              .is_faulty = retry_interval_ > 0 || may_have_lost_ || is_full()});
 }
 
 bool Log::note_losses() {
@@ -134,15 +152,24 @@ void Log::conclude(bool synced) {
   if (!synced) {
     // A second sync of the same pages can succeed without writing them, so the next try is in a new file.
     last_is_open_ = false;
-    retry_interval_ = std::clamp(2 * retry_interval_, kWriteInterval, kLongestRetryInterval);
+    retry_interval_ = std::clamp(2 * retry_interval_, kWriteInterval,
+                                 watch_ == nullptr ? kLongestRetryInterval : kLongestAwaitedRetryInterval);
     next_write_ = context_.now + retry_interval_;
     return;
   }
   retry_interval_ = 0;
+  ++synced_writes_;
   context_.count(Counter::spool_writes);
+  context_.count(Counter::spool_written_bytes, static_cast<std::int64_t>(Format::padded(writing_->size)));
+  context_.count(Counter::spool_write_ns, context_.now - began_);
+  if (watch_ != nullptr) {
+    watch_->on_synced(context_.now, context_.now - began_);
+    for (Entry& entry : writing_->fresh) entry.is_synced = true;
+  }
   file.blocks.splice(file.blocks.end(), writing_->fresh);
   file.blocks.splice(file.blocks.end(), writing_->moved);
   last_is_open_ = file.size < file_bytes_;
+  writing_->is_probe = false;
   writing_->size = 0;
   writing_->oldest = kNever;
 }
@@ -153,7 +180,7 @@ std::optional<Disk::FileNumber> Log::drop_a_file() {
   const auto file = std::find_if(first, files_.end(), [](const File& one) { return one.blocks.empty(); });
   if (file == files_.end()) return std::nullopt;
   if (file + 1 == files_.end()) {
-    if (last_is_open_ && context_.now < next_write_ + kKeepOpen) return std::nullopt;
+    if (last_is_open_ && (watch_ != nullptr || context_.now < next_write_ + kKeepOpen)) return std::nullopt;
     last_is_open_ = false;
   }
   const Disk::FileNumber number = file->number;
@@ -172,16 +199,23 @@ void Log::order() {
   }
   const bool may_write = context_.now >= next_write_;
   if (may_write && !writing_->is_wanted()) std::swap(writing_, gathering_);
+  if (may_write && !writing_->is_wanted() && watch_ != nullptr && !is_full() &&
+      (retry_interval_ > 0 || watch_->wants_probe(context_.now))) {
+    writing_->is_probe = true;
+    writing_->size = format_.begin(writing_->buffer);
+  }
   busy_writing_ = may_write && writing_->is_wanted();
   if (busy_writing_) {
     if (!std::exchange(last_is_open_, true)) files_.push_back({next_number_++, 0, {}});
     order.file = files_.back().number;
     order.offset = files_.back().size;
     order.bytes = Format::pad(writing_->buffer, writing_->size);
-    next_write_ = context_.now + kWriteInterval;
+    next_write_ = context_.now + (watch_ == nullptr ? kWriteInterval : 0);
   }
   busy_ = busy_writing_ || order.remove;
-  if (busy_) disk_.start(order);
+  if (!busy_) return;
+  began_ = context_.now;
+  disk_.start(order);
 }
 
 }  // namespace ranpool::spool

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/context.h"
+#include "spool/disk_watch.h"
 #include "spool/entry.h"
 #include "spool/format.h"
 
@@ -13,7 +14,9 @@ class Log {
   /// Makes a block held, or returns null if it is none of this server's.
   using Keep = std::function<Entry*(const protocol::Copy&, Bytes)>;
 
-  Log(protocol::Context& context, node::Disk& disk);
+  /// With a `watch`, ACKs wait for the disk. It then writes without a pause, and tells the watch how that
+  /// goes.
+  Log(protocol::Context& context, node::Disk& disk, DiskWatch* watch = nullptr);
   ~Log() { disk_.wait(); }
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
@@ -31,6 +34,11 @@ class Log {
   /// The earliest `spool_due` of what it has taken and not yet synced.
   Nanos oldest() const { return std::min(gathering_->oldest, writing_->oldest); }
   std::size_t bytes() const { return bytes_; }
+  /// Files may have gone from the disk, and their blocks are not all written again yet.
+  bool may_have_lost() const { return may_have_lost_; }
+  /// An ACK may be waiting for the order under way.
+  bool is_awaited() const { return busy_ && watch_ != nullptr && watch_->is_in_time(context_.now, began_); }
+  std::uint64_t synced_writes() const { return synced_writes_; }
 
  private:
   struct File {
@@ -44,8 +52,9 @@ class Log {
     Nanos oldest = kNever;
     Queue fresh;
     Queue moved;  ///< from the oldest file, which must stay until they are synced
+    bool is_probe = false;
 
-    bool is_wanted() const { return !fresh.empty() || !moved.empty(); }
+    bool is_wanted() const { return is_probe || !fresh.empty() || !moved.empty(); }
   };
 
   bool gather(Queue& from, Queue& to, std::size_t limit);
@@ -54,9 +63,13 @@ class Log {
   bool note_losses();
   std::optional<node::Disk::FileNumber> drop_a_file();
   void order();
+  /// No fresh block may fit, though there is room to move some.
+  bool is_full() const;
+  void tell_watch(const Queue& due);
 
   protocol::Context& context_;
   node::Disk& disk_;
+  DiskWatch* const watch_;
   const Format format_;
   const std::size_t limit_;
   const std::size_t file_bytes_;
@@ -73,6 +86,9 @@ class Log {
   bool last_is_open_ = false;
   bool busy_ = false;
   bool busy_writing_ = false;
+  bool may_have_lost_ = false;
+  std::uint64_t synced_writes_ = 0;
+  Nanos began_ = kLongAgo;  ///< the latest order
   Nanos next_write_ = kLongAgo;
   Nanos retry_interval_ = 0;
 };

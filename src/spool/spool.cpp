@@ -25,6 +25,10 @@ void Spool::collect() {
 // By its slot and not by its arrival here, so that being copied onward does not make a block young again.
 void Spool::track(Entry& entry) {
   if (!host_.is_on()) return;
+  if (context_.settings.acks_after_disk()) {
+    entry.spool_due = context_.now;
+    return due_.push_back(entry);
+  }
   collect();
   const Slot due = std::min(entry.attempt.slot, slot_at(context_.now)) + wait_slots_;
   entry.spool_due = std::max(slot_start(due), context_.now);
@@ -34,11 +38,12 @@ void Spool::track(Entry& entry) {
 Nanos Spool::on_time(std::size_t held_bytes) {
   const Nanos now = context_.now;
   collect();
-  if (now < next_step_) return next_step_;
+  const bool is_urgent = context_.settings.acks_after_disk();
+  if (now < next_step_ && !is_urgent) return next_step_;
   host_.take(due_);
-  held_by_others_ = host_.note_held(context_.shard, held_bytes);
-  const bool more = context_.shard == 0 && host_.step(now, held_bytes + held_by_others_);
-  next_step_ = more ? now + kStepInterval : kNever;
+  if (now >= next_step_) held_by_others_ = host_.note_held(context_.shard, held_bytes);
+  if (context_.shard == 0 || is_urgent) progress_ = host_.step(now, held_bytes + held_by_others_);
+  next_step_ = progress_.has_more ? now + (is_urgent ? 0 : kStepInterval) : kNever;
   return next_step_;
 }
 

@@ -5,8 +5,8 @@
 
 namespace ranpool::spool {
 
-/// Sends a shard's blocks that stay unconfirmed to the host's log. Nothing waits for it: when
-/// the disk is slow, full or failing, blocks stay in memory and in its queue.
+/// Sends a shard's blocks that stay unconfirmed to the host's log. When the disk is slow, full or failing,
+/// blocks stay in memory and in its queue. Only under AckAfter::kDisk does anything wait for it.
 class Spool {
  public:
   Spool(protocol::Context& context, HostSpool& host);
@@ -30,6 +30,12 @@ class Spool {
   /// Call it at least once a slot. `held_bytes` is as for Log::step.
   Nanos on_time(std::size_t held_bytes);
 
+  // These are for AckAfter::kDisk.
+  const DiskWatch& watch() const { return host_.watch(); }
+  bool is_synced(const Entry& entry) { return host_.is_synced(entry); }
+  /// As of the latest `on_time`.
+  const HostSpool::Progress& progress() const { return progress_; }
+
  private:
   /// Queues the blocks that have fallen due.
   void collect();
@@ -42,6 +48,7 @@ class Spool {
   Queue due_;
   Nanos next_step_ = kNever;
   std::size_t held_by_others_ = 0;
+  HostSpool::Progress progress_;
 };
 
 }  // namespace ranpool::spool

@@ -106,6 +106,8 @@ void UplinkAdmission::on_plan(UplinkSlot& slot) {
   if (slot.is_owner || (!admission.in_hand && parts_.peers.is_absent(slot.partner)))
     return request(slot, true);
   policy_.on_partners_plan(slot.slot);
+  // The owner knows nothing of this disk.
+  if (store_.disk_lags() && !slot.attempts.empty()) return bar(slot, Cause::kDisk);
   if (!admission.told) expect(slot, admission.asked, false);
 }
 
@@ -151,6 +153,10 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
     if (attempt.admission.state != State::kOpen) continue;
     if (!has_warrant || is_alone || !store_.has_room(attempt.id(), attempt.entry.above_mark)) {
       refuse(slot, attempt, !has_warrant ? Cause::kWarrant : is_alone ? Cause::kAlone : Cause::kMemory);
+      continue;
+    }
+    if (store_.disk_lags()) {
+      refuse(slot, attempt, Cause::kDisk);
       continue;
     }
     // A block that is decoded in parts stays where its progress is. So does one that has waited as long as

@@ -100,7 +100,7 @@ void Drain::advance() {
 // Two servers that are handing over must not count on each other. Whoever answers has yet to begin, and so
 // will find two holders of its own before it goes.
 void Drain::on_question(NodeId from, const protocol::Question& question) {
-  if (step_ != Step::kHandingOver && store_.holds(question.block)) {
+  if (step_ != Step::kHandingOver && store_.vouches_for(question.block)) {
     peers_.to(from).add(protocol::Answer{question.block, question.round});
   }
 }

@@ -85,7 +85,8 @@ bool Pairing::is_fresh(const protocol::AttemptId& attempt) const {
 }
 
 Nanos Pairing::receipt_due(const HeldBlock& block) const {
-  return block.copy_time + kReceiptHeartbeats * context_.timing.heartbeat;
+  return block.copy_time + kReceiptHeartbeats * context_.timing.heartbeat +
+         (context_.settings.acks_after_disk() ? context_.timing.longest_sync : 0);
 }
 
 void Pairing::on_receipt() { repair_wait_ = kShortestRepairWait; }

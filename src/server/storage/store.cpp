@@ -9,6 +9,7 @@ namespace ranpool::server {
 namespace {
 
 using protocol::PlantedBug;
+using Kind = DiskGate::Word::Kind;
 
 constexpr std::size_t kMegabyte = std::size_t{1} << 20;
 // Slow enough for the history to keep up.
@@ -28,7 +29,9 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Relayer& re
       arena_(quota_.ceiling() + quota_.ceiling() / 4,
              context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
       pairing_(context, peers),
-      blocks_(context.settings, arena_) {
+      blocks_(context.settings, arena_),
+      gate_(context, spool_, blocks_,
+            [this](HeldBlock& block, const DiskGate::Word& word) { say(block, word); }) {
   spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
 }
 
@@ -76,7 +79,23 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
 
 void Store::announce(HeldBlock& block, std::uint64_t digest) {
   relayer_.track(block);
-  context_.host.history().record(history::Hold{block.id.user, block.id.seq, digest, context_.now});
+  const DiskGate::Word hold{.digest = digest};
+  gate_.is_on() ? gate_.pass(block, hold) : say(block, hold);
+}
+
+void Store::say(HeldBlock& block, const DiskGate::Word& word) {
+  switch (word.kind) {
+    case Kind::kHold:
+      return context_.host.history().record(
+          history::Hold{block.id.user, block.id.seq, word.digest, context_.now});
+    case Kind::kReceipt:
+      return send_receipt(block.id, block.attempt.site, word.peer);
+    case Kind::kAck:
+      // The block may have been paired anew since, by a copy that tells of no disk.
+      if (block.ack == HeldBlock::Ack::kOnReceipt && pairing_.is_paired(block) &&
+          block.partner == word.peer && block.partner_epoch == word.peer_epoch)
+        acknowledge(block, word.least);
+  }
 }
 
 HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited) {
@@ -158,9 +177,17 @@ Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t di
   }
   // Even if it has been copied before, since that holder may have died unnoticed.
   block->ack = passed.site_hears_partner ? HeldBlock::Ack::kByPartner : HeldBlock::Ack::kOnReceipt;
-  pairing_.send_copy(*block, passed.partner, passed.partner_is_late ? passed.partner : NodeId());
+  copy_for_ack(*block, passed.partner, passed.partner_is_late ? passed.partner : NodeId());
   const bool copied = block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
   return copied ? Held::kCopiedToPartner : Held::kPartnerUnaware;
+}
+
+void Store::copy_for_ack(HeldBlock& block, NodeId preferred, NodeId avoided) {
+  pairing_.send_copy(block, preferred, avoided);
+  if (!gate_.is_on()) return;
+  // Only this server will know of both disks, and the disks leave no time to wait for company.
+  block.ack = HeldBlock::Ack::kOnReceipt;
+  if (block.copy == HeldBlock::Copy::kSent) peers_.to(block.partner, context_.now);
 }
 
 void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
@@ -176,26 +203,40 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
       hold(copy, bytes, history::digest(bytes), copy.at_mark && pairing_.is_fresh(copy.attempt));
   if (block == nullptr) return true;
   if (context_.settings.apart(context_.self, from)) block->heard_from = from;
-  if (pairing_.pair(*block, from)) acknowledge(*block);
+  if (pairing_.pair(*block, from) && !gate_.is_on()) acknowledge(*block);
   relayer_.relay(*block);
-  protocol::Outbox& answer = peers_.to(from, context_.now + context_.timing.heartbeat);
-  // A spare holder has seen no plan, so it leaves the comparison to the sender.
-  if (sites_.warrants().admits(copy.attempt.site, copy.block.run)) {
-    answer.add(protocol::Receipt{copy.block});
+  if (gate_.is_on()) {
+    gate_.pass(*block, {Kind::kReceipt, from});
   } else {
-    answer.add(
-        protocol::GuardedReceipt{copy.block, sites_.warrants().least(copy.attempt.site, copy.block.run)});
+    send_receipt(copy.block, copy.attempt.site, from);
   }
   return true;
+}
+
+void Store::send_receipt(const protocol::CopyId& id, int site, NodeId to) {
+  protocol::Outbox& answer = peers_.to(to, context_.now + (gate_.is_on() ? 0 : context_.timing.heartbeat));
+  // A spare holder has seen no plan, so it leaves the comparison to the sender.
+  if (sites_.warrants().admits(site, id.run)) {
+    answer.add(protocol::Receipt{id});
+  } else {
+    answer.add(protocol::GuardedReceipt{id, sites_.warrants().least(site, id.run)});
+  }
 }
 
 void Store::on_receipt(NodeId from, const protocol::CopyId& id, Warrants::Number least) {
   HeldBlock* block = blocks_.find(id);
   if (block != nullptr && context_.settings.apart(context_.self, from)) block->heard_from = from;
   pairing_.on_receipt();
-  if (block == nullptr || pairing_.is_paired(*block) || !pairing_.pair(*block, from)) return;
-  if (block->ack == HeldBlock::Ack::kOnReceipt || (least != 0 && block->ack == HeldBlock::Ack::kByPartner))
+  // Under the gate, a block that is paired may still lack the word of a disk.
+  if (block == nullptr || (pairing_.is_paired(*block) && !gate_.is_on()) || !pairing_.pair(*block, from))
+    return;
+  if (gate_.is_on()) {
+    if (block->ack == HeldBlock::Ack::kOnReceipt)
+      gate_.pass(*block, {Kind::kAck, from, block->partner_epoch, least});
+  } else if (block->ack == HeldBlock::Ack::kOnReceipt ||
+             (least != 0 && block->ack == HeldBlock::Ack::kByPartner)) {
     acknowledge(*block, least);
+  }
 }
 
 // These blocks have left the cache. Each pass asks for what the next one reads, so the waits overlap.
@@ -241,10 +282,22 @@ bool Store::on_tenure(NodeId from, const protocol::Tenure& tenure) {
 void Store::on_peer_change(NodeId peer, Peers::Change change) {
   pairing_.on_peer_change(peer, change);
   if (change != Peers::Change::kSuspect) return;
+  if (gate_.is_on()) return take_over_acks(peer);
   // A dying machine's receipts may have got out while its ACKs did not.
   pairing_.for_each_paired_since(peer, context_.now - context_.timing.deadline, [&](HeldBlock& block) {
     if (block.ack == HeldBlock::Ack::kByPartner) acknowledge(block);
   });
+}
+
+// Nothing is known of that partner's disk, so the block needs another's.
+void Store::take_over_acks(NodeId partner) {
+  owed_.clear();
+  pairing_.for_each_paired_since(partner, context_.now - context_.timing.deadline, [&](HeldBlock& block) {
+    if (block.ack != HeldBlock::Ack::kSent &&
+        context_.now < context_.settings.deadline_of(block.attempt.slot))
+      owed_.push_back(&block);
+  });
+  for (HeldBlock* block : owed_) copy_for_ack(*block, partner, partner);
 }
 
 Nanos Store::on_time(bool has_spare_time) {
@@ -255,7 +308,10 @@ Nanos Store::on_time(bool has_spare_time) {
   context_.counters.set(node::Counter::held_blocks, held);
   context_.counters.set(node::Counter::held_bytes, static_cast<std::int64_t>(quota_.bytes()));
   context_.counters.set(node::Counter::single_copy_blocks, held - pairing_.paired());
-  return std::min(wake, write_spool());
+  const Nanos next = std::min(wake, write_spool());
+  if (!gate_.is_on()) return next;
+  sites_.set_disk_sick(spool_.watch().is_sick());
+  return std::min(next, gate_.on_time());
 }
 
 }  // namespace ranpool::server

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/sites.h"
+#include "server/storage/disk_gate.h"
 #include "server/storage/held_blocks.h"
 #include "server/storage/pairing.h"
 #include "server/storage/quota.h"
@@ -10,7 +11,7 @@
 namespace ranpool::server {
 
 /// Holds decoded blocks until they are confirmed. It is the only place that sends an ACK: for a block that it
-/// holds and knows another server's present life to hold.
+/// holds and knows another server's present life to hold, and under AckAfter::kDisk on both disks.
 class Store {
  public:
   /// Reads back what earlier lives spooled.
@@ -23,6 +24,13 @@ class Store {
   Nanos catch_up();
 
   bool holds(const protocol::CopyId& id) { return blocks_.find(id) != nullptr; }
+  /// As surely as an ACK needs it to.
+  bool vouches_for(const protocol::CopyId& id) {
+    const HeldBlock* block = blocks_.find(id);
+    return block != nullptr && gate_.is_open(*block);
+  }
+  /// ACKs wait for its disk, and would be late.
+  bool disk_lags() const { return gate_.lags(); }
   HeldBlock* find(const protocol::CopyId& id) { return blocks_.find(id); }
   const HeldBlocks& blocks() const { return blocks_; }
   /// Its disk may have more blocks than it holds.
@@ -70,6 +78,13 @@ class Store {
   HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
   void forget(HeldBlock& block, Boot upper, std::uint64_t call);
   void acknowledge(HeldBlock& block, Warrants::Number least = 0);
+  void send_receipt(const protocol::CopyId& id, int site, NodeId to);
+  /// The word has passed the gate.
+  void say(HeldBlock& block, const DiskGate::Word& word);
+  /// Sends a copy that an ACK waits for.
+  void copy_for_ack(HeldBlock& block, NodeId preferred, NodeId avoided);
+  /// Under AckAfter::kDisk, sees to the ACKs that a silent partner may owe.
+  void take_over_acks(NodeId partner);
 
   protocol::Context& context_;
   Peers& peers_;
@@ -82,6 +97,8 @@ class Store {
   protocol::List<HeldBlock, &HeldBlock::copy_hook> restored_;
   Pairing pairing_;
   HeldBlocks blocks_;
+  DiskGate gate_;
+  std::vector<HeldBlock*> owed_;  ///< for `take_over_acks`
 };
 
 }  // namespace ranpool::server

@@ -1,0 +1,60 @@
+"""With `pool.ack_after: disk`, an ACK means that two disks have the block. With `memory`, a loss is named."""
+
+from functools import partial
+
+from harness import FaultTest, Pool, edit
+from harness.growth import apply_stopped, stop_all, wanted
+
+ON_DISK = {"pool.ack_after": "disk"}
+
+
+class AckAfterDisk(FaultTest):
+    def black_out(self, pool: Pool) -> None:
+        pool.power_off(pool.upper)
+        pool.allow_service(1)
+        pool.power_off(*pool.nodes)
+        pool.start()
+
+    def expect_refusals(self, pool: Pool) -> None:
+        before = pool.site.metric("refused_for_disk_total")
+        pool.expect("refusals", lambda: pool.site.metric("refused_for_disk_total") > before + 50)
+
+    def test_blackout_with_acks_from_memory_names_what_it_loses(self) -> None:
+        pool = self.serving(Pool())
+        self.black_out(pool)
+        pool.judge(may_alarm=True, named_loss_from=0)
+
+    def test_failing_disk_of_one_of_two_holders_stops_acks_until_it_is_mended(self) -> None:
+        pool = self.serving(Pool(servers=2, settings=ON_DISK))
+        for server in pool.servers:
+            server.host.fail_disk("/spool", syncs=True)
+            pool.expect("it says that it is sick", partial(server.metric, "disk_sick"))
+            pool.expect("its writes fail", partial(server.metric, "spool_errors_total"))
+            self.expect_refusals(pool)
+            acked = pool.site.metric("acked_total")
+            self.expect_refusals(pool)
+            self.assertEqual(pool.site.metric("acked_total"), acked)
+            server.host.fail_disk()
+            pool.expect_service()
+        pool.judge()
+
+    def test_site_leaves_a_server_whose_disk_is_slow(self) -> None:
+        pool = self.serving(Pool(servers=3, settings=ON_DISK))
+        slow = pool.servers[0]
+        slow.host.fail_disk("/spool", sync_s=0.02)
+        pool.expect("it says that it is sick", lambda: slow.metric("disk_sick") == 1)
+        pool.expect_service()
+        pool.judge()
+
+    def test_stopped_apply_turns_acks_after_disk_on(self) -> None:
+        pool = self.serving(Pool())
+        file = wanted(pool)
+        edit(file, "^pool:$", "pool:\n  ack_after: disk")
+        refused = pool.command("apply", file, check=False)
+        self.assertIn("pool.ack_after cannot change from memory to disk under load", refused.output)
+        stop_all(pool)
+        apply_stopped(pool, file)
+        pool.start()
+        pool.expect_service()
+        self.black_out(pool)
+        pool.judge(may_alarm=True)
