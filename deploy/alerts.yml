@@ -34,8 +34,15 @@ groups:
         annotations:
           summary: "The application of {{ $labels.node }} has gone back, or was adopted, for {{ $value }} sites"
           description: "Blocks that it had synced may be gone, or come again. Recover them from its other storage if you can, and then run `ranpool pool accept`."
+      - alert: RanpoolAwaitsInit
+        expr: ranpool_awaits_init > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} finds no trace of {{ $value }} sites, and does not serve them"
+          description: "If they are new, run `ranpool pool init`. Otherwise the application's storage and the pool map's store have both been lost."
       - alert: RanpoolUpperAwaitsTurn
-        expr: ranpool_awaits_turn > 0
+        expr: ranpool_awaits_turn > 0 unless ranpool_awaits_init > 0
         for: 10s
         labels: {severity: page}
         annotations:

@@ -56,11 +56,11 @@ The pool goes on from a backup, or from an empty ledger. In history A the ledger
 
 If the sites' memory goes too, every bit equals that of a pool which has not yet started, and a first start must not page.
 
-**Verdict: fails.** No pool can tell the two apart, but it could refuse both until the operator says that it is new. This is open as [L844](bugs/L844-a-wiped-pool-starts-as-a-new-one.md).
+**Verdict: fails.** No pool can tell the two apart, but it could refuse both until the operator says that it is new. This was [L844](bugs/L844-a-wiped-pool-starts-as-a-new-one.md).
 
-`new_until_ns` has mended it after a pool's first day. The narrower claim is that a wipe within that day needs a first start with another step, since the operator's copy of the folder is the same in both histories.
+In 0.7.1 `new_until_ns` mended it after a pool's first day. The narrower claim is that a wipe within that day needs a first start with another step, since the operator's copy of the folder is the same in both histories.
 
-**That claim holds,** and it names a fix. Leaving the step out keeps existing scripts working, which is a trade, so the bug stays open.
+**That claim holds,** and it names a fix. That step is now [`ranpool pool init`](first-start.md).
 
 ## A blackout of every host
 

@@ -8,8 +8,6 @@
 
 **Cause.** It takes its first turn before any peer can tell it the time, so it judged `new_until_ns` by its host's clock.
 
-**Fix.** It still does, and withdraws the page if the pool's time shows that the pool is new. A ledger that was found behind in any other way keeps its page.
+**Fix.** At first the node withdrew the page once the pool's time showed that the pool was new. Now [no clock has a say](../first-start.md), and that code is gone.
 
 **Test.** `operate.WrongClocks.ThatAreFarOutGiveWayToThePoolsTime`.
-
-**Cost.** The page stands until the node has the pool's time.

@@ -6,8 +6,10 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/numbers.h"
+#include "cli/pool_answers.h"
 #include "cli/pool_apply.h"
 #include "cli/pool_folder.h"
+#include "cli/pool_init.h"
 #include "cli/pool_words.h"
 #include "daemon/process_facts.h"
 #include "live/listeners.h"
@@ -146,6 +148,26 @@ membership::TurnBook read_turns(const Options& options, const protocol::Settings
   return turn_book_of(*store, store->read({}), settings);
 }
 
+void show_status(const Options& options) try {
+  const Pool known(options.folder);
+  const auto store = membership::open_store(options.folder);
+  PoolMap pool_map = pool_map_of(*store, store->read({}), known.settings);
+  pool_map.leave_out(known.book.spares);
+  if (options.json) return fmt::print("{}", pool_map.json());
+  const membership::TurnBook book = read_turns(options, known.settings);
+  print_status(*store, pool_map);
+  print_answers(known, pool_map);
+  if (known.settings.version > 0) fmt::print("The configuration is at version {}.\n", known.settings.version);
+  print_holders(book, pool_map, known.settings);
+  print_words(book, known.settings.sites);
+} catch (const InputError&) {
+  throw;
+} catch (const std::runtime_error&) {
+  // What has taken the store may have taken nodes too.
+  if (!options.json) print_answers_without_map(options.folder);
+  throw;
+}
+
 PoolMap wait_until_drained(membership::MapStore& store, const protocol::Settings& settings,
                            const std::vector<NodeId>& nodes, double seconds) {
   using Clock = std::chrono::steady_clock;
@@ -251,9 +273,14 @@ void change_map(const Options& options, Change change) {
     if (equals != std::string::npos) joining[nodes.back()] = live::resolve(word.substr(equals + 1));
   }
 
+  std::set<int> were_out;
   PoolMap pool_map = update(*store, pool.settings, [&](PoolMap& newest) {
     require_version(options, newest);
     newest.leave_out(pool.book.spares);
+    were_out.clear();
+    for (const NodeId node : nodes) {
+      if (node.kind() == NodeKind::kSite && newest.state(node) == State::kOut) were_out.insert(node.index());
+    }
     for (const auto& [spare, address] : joining) newest.join(spare, address, pool.book, nodes);
     for (const NodeId spare : pool.book.spares) {
       if (change == Change::kAdd && std::ranges::count(nodes, spare) > 0 &&
@@ -264,6 +291,7 @@ void change_map(const Options& options, Change change) {
   });
   if (options.wait_s) pool_map = wait_until_drained(*store, pool.settings, nodes, *options.wait_s);
   print_status(*store, pool_map);
+  if (change == Change::kAdd) init_added_sites(options.folder, pool, were_out);
 }
 
 void advance_map(const Options& options) {
@@ -305,6 +333,16 @@ void add_words(CLI::App& pool, const std::shared_ptr<Options>& options) {
   };
   const auto adopt = [](const Options& given) { adopt_ledgers(given.folder, given.nodes, given.empty); };
   const auto accept = [](const Options& given) { accept_pages(given.folder, given.nodes); };
+  const auto init = [](const Options& given) {
+    check_wait(given);
+    init_pool(given.folder, given.nodes, given.wait_s);
+  };
+  add_word(init, "init", "Say that the pool is new, so that upper nodes with empty ledgers begin to serve",
+           "")
+      ->add_option(
+          "--wait", options->wait_s,
+          "Wait this long at most for the upper nodes; by default 30 s, from slot 0 if that is later")
+      ->type_name("SECONDS");
   add_word(adopt, "adopt", "Let an upper node go on from an old ledger, or from an empty one", " upper-0")
       ->add_flag("--empty", options->empty,
                  "The storage is gone for good: admit the empty ledger that was refused");
@@ -320,22 +358,9 @@ void add_pool_commands(CLI::App& app) {
   pool->footer("Example:\n  ranpool pool drain /var/lib/ranpool server-4 --wait 30");
   const auto options = std::make_shared<Options>();
 
-  CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map", "");
-  status->add_flag("--json", options->json, "Print it as it is stored");
-  status->callback([options] {
-    const Pool known(options->folder);
-    const auto store = membership::open_store(options->folder);
-    const auto stored = store->read({});
-    PoolMap pool_map = pool_map_of(*store, stored, known.settings);
-    pool_map.leave_out(known.book.spares);
-    if (options->json) return fmt::print("{}", pool_map.json());
-    print_status(*store, pool_map);
-    if (known.settings.version > 0)
-      fmt::print("The configuration is at version {}.\n", known.settings.version);
-    const membership::TurnBook book = read_turns(*options, known.settings);
-    print_holders(book, pool_map, known.settings);
-    print_words(book, known.settings.sites);
-  });
+  CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map, and which nodes answer", "");
+  status->add_flag("--json", options->json, "Print only the map, as it is stored");
+  status->callback([options] { show_status(*options); });
 
   const auto add_shared_flag = [&](CLI::App* command) {
     command->add_flag("--shared", options->shared, "All hosts read this very folder, and none a copy of it");

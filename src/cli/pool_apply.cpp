@@ -159,6 +159,8 @@ class Change {
       daemon::save_applied(folder_, next);
     }
     print_changes(last, next.shape);
+    if (options_.is_stopped && next.shape.sites.size() > last.sites.size())
+      fmt::print("Run `ranpool pool init DIR` for the new sites, once their upper nodes have started.\n");
     fmt::print("The configuration {} at version {}.\n", options_.dry_run ? "would be" : "is", next.version);
     return true;
   }
@@ -171,7 +173,8 @@ class Change {
 
   bool has_run() const {
     const auto turns = membership::open_turn_store(folder_, founding_.settings);
-    return !turn_book_of(*turns, turns->read({}), founding_.settings).turns.empty();
+    return std::ranges::any_of(turn_book_of(*turns, turns->read({}), founding_.settings).turns,
+                               [](const auto& entry) { return entry.second.number != 0; });
   }
 
   Configuration founded() const {

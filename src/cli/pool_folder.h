@@ -8,7 +8,7 @@ namespace ranpool::cli {
 
 /// What an operator's command reads of a pool's folder. Throws InputError.
 struct Pool {
-  enum class Store : std::uint8_t { kNeeded, kMayBeAway };
+  enum class Store : std::uint8_t { kNeeded, kMayBeAway, kAway };
 
   explicit Pool(const std::filesystem::path& folder, Store store = Store::kNeeded) {
     daemon::furnish(folder);
@@ -17,9 +17,13 @@ struct Pool {
             ? config::read_deployment(folder)
             : config::Deployment{.settings = rig::read_scenario(folder).settings};
     try {
-      daemon::take_newest(deployment, folder);
+      if (store == Store::kAway) {
+        daemon::take_applied(deployment, folder);
+      } else {
+        daemon::take_newest(deployment, folder);
+      }
     } catch (const std::runtime_error&) {
-      if (store == Store::kNeeded) throw;
+      if (store != Store::kMayBeAway) throw;
       daemon::take_applied(deployment, folder);
     }
     settings = deployment.settings;

@@ -22,9 +22,10 @@ void give_word(const std::filesystem::path& folder,
   const auto store = membership::open_turn_store(folder, pool.settings);
   const TurnBook after = update_turns(*store, pool.settings, [&](TurnBook& book) {
     if (give(book, pool.settings)) return;
-    throw InputError(
-        fmt::format("no upper node has taken a turn for those sites in {}. Give the folder that it runs from",
-                    store->name()));
+    throw InputError(fmt::format(
+        "no upper node has taken a turn for those sites in {}. Give the folder that it runs from, or "
+        "run `ranpool pool init DIR` if it waits for that",
+        store->name()));
   });
   print_words(after, pool.settings.sites);
 }
@@ -64,6 +65,7 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
     bool has_any = was_empty = false;
     unnamed.clear();
     for (auto& [site, turn] : book.turns) {
+      if (turn.number == 0 && turn.refused.empty()) continue;
       const bool is_for_any = names.empty() || is_named(NodeId::site(site));
       std::set<int> uppers;
       if (sites.contains(site)) uppers.insert(book.upper_of(site, settings));
@@ -110,7 +112,7 @@ void accept_pages(const std::filesystem::path& folder, const std::vector<std::st
     bool has_any = has_page = false;
     for (const int site : sites_named(names, settings, book)) {
       const auto turn = book.turns.find(site);
-      if (turn == book.turns.end()) continue;
+      if (turn == book.turns.end() || turn->second.number == 0) continue;
       turn->second.accept();
       has_page |= turn->second.pages != node::PageNames{};
       has_any = true;
@@ -135,6 +137,9 @@ void print_words(const TurnBook& book, int sites) {
         lines[{"paging", kPageTexts[page]}].insert(site);
       }
     }
+    if (turn.number == 0 && turn.waiting != 0)
+      lines[{"new", "their upper node has an empty ledger, and waits for `ranpool pool init DIR`"}].insert(
+          site);
     for (const auto& [upper, ledger] : turn.refused) {
       lines[{"refused", fmt::format("upper-{} came with an {} ledger", upper, ledger == 0 ? "empty" : "old")}]
           .insert(site);

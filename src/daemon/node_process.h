@@ -64,7 +64,7 @@ class NodeProcess {
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_{nodes_};
   node::KnownMap known_map_{never_joined(book_)};
-  node::Turns turns_{book_.new_until_on_air()};
+  node::Turns turns_;
   live::News news_;
   Editions editions_{options_.folder, deployment_, known_map_, keys_, news_};
   std::map<NodeId, node::FolderId> folder_ids_;

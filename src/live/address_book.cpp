@@ -117,7 +117,7 @@ void read_key(const YAML::Node& key, const YAML::Node& value, AddressBook& book)
   if (name == "epoch_ns") {
     book.epoch = time_of(value);
   } else if (name == "new_until_ns") {
-    book.new_until = time_of(value);
+    // 0.7.1 wrote it, and it means nothing now.
   } else if (name == "time_scale") {
     book.time_scale = value_of<double>(value, "a number");
     if (!(book.time_scale >= 0.01 && book.time_scale <= 1e6)) reject(value, "expected 0.01 to 1000000");
@@ -220,13 +220,6 @@ AddressBook read_address_book(const std::filesystem::path& file) {
   }
 }
 
-Nanos AddressBook::new_until_on_air() const {
-  if (!new_until) return kNever;
-  // No block comes before slot 0.
-  const double air = static_cast<double>(std::max(*new_until, epoch) - epoch) / time_scale;
-  return air < static_cast<double>(kNever) ? static_cast<Nanos>(air) : kNever;
-}
-
 std::optional<WallNanos> read_epoch(const std::filesystem::path& file) {
   try {
     const YAML::Node epoch = YAML::LoadFile(file.string())["epoch_ns"];
@@ -243,7 +236,6 @@ void write_address_book(const std::filesystem::path& file, const AddressBook& bo
                         const HostsByPort& hosts) {
   YAML::Node root;
   root["epoch_ns"] = book.epoch;
-  if (book.new_until) root["new_until_ns"] = *book.new_until;
   root["time_scale"] = book.time_scale;
   root["bundle"] = book.bundle;
   if (book.multicast) root["multicast"] = book.multicast->text();

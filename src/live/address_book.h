@@ -12,8 +12,6 @@ namespace ranpool::live {
 /// Where the nodes of one network listen, and how they keep time.
 struct AddressBook {
   WallNanos epoch = 0;  ///< the start of slot 0
-  /// Until then, a pool that finds nothing on any disk is new. Later it may have lost them all.
-  std::optional<WallNanos> new_until;
   double time_scale = 1;
   /// Servers, sites and upper nodes. Sites with one address share a process.
   std::map<NodeId, Address> nodes;
@@ -36,8 +34,6 @@ struct AddressBook {
   /// See bundle.h.
   bool bundle = true;
 
-  /// `new_until` in air time, or kNever.
-  Nanos new_until_on_air() const;
   /// How often what a site sends to both of its servers crosses its link.
   int uplink_copies() const { return switch_uplink.empty() && !multicast ? 2 : 1; }
   /// The spares and the unresolved nodes, whose addresses may come while a node runs.

@@ -61,7 +61,8 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
                         ledgers_in(turn, "adopted_storage")};
       its.empty_storage = ledgers_in(turn, "refused_storage");
       if (turn.contains("warrant")) its.warrant = number(turn, "warrant");
-      its.follows_wipe = turn.value("follows_wipe", false);
+      if (turn.contains("waiting_storage")) its.waiting = id_of(turn.at("waiting_storage"));
+      if (turn.contains("admitted_storage")) its.admitted = id_of(turn.at("admitted_storage"));
       if (!turn.contains("term")) continue;
       its.holder = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
       if (its.holder.upper >= settings.uppers)
@@ -78,6 +79,12 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
   } catch (const Json::exception& error) {
     throw InputError(error.what());
   }
+}
+
+TurnBook TurnBook::of_a_trial(int sites) {
+  TurnBook book;
+  for (int site = 0; site < sites; ++site) book.turns[site].admitted = node::Turn::kAnyMark;
+  return book;
 }
 
 node::Starts TurnBook::starts() const {
@@ -100,7 +107,8 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
     put(entry, "adopted_storage", turn.adoption.empty_storage);
     if (turn.adoption.id != 0) entry["adoption"] = text_of_id(turn.adoption.id);
     if (turn.warrant != 0) entry["warrant"] = turn.warrant;
-    if (turn.follows_wipe) entry["follows_wipe"] = true;
+    if (turn.waiting != 0) entry["waiting_storage"] = text_of_id(turn.waiting);
+    if (turn.admitted != 0) entry["admitted_storage"] = text_of_id(turn.admitted);
     if (turn.holder.term == 0) continue;
     entry["upper"] = NodeId::upper(turn.holder.upper).name();
     entry["boot"] = text_of_id(turn.holder.boot);

@@ -24,6 +24,8 @@ struct TurnBook {
   TurnBook() = default;
   /// Throws InputError, also for that of another pool.
   TurnBook(const protocol::Settings& settings, const std::string& json);
+  /// What the simulator and `ranpool run` begin with, so that they need no `ranpool pool init`.
+  static TurnBook of_a_trial(int sites);
   std::string json(const protocol::Settings& settings) const;
   node::Turn turn_of(int site) const { return turns.contains(site) ? turns.at(site) : node::Turn{}; }
   node::FolderId folder_of(NodeId node) const { return folders.contains(node) ? folders.at(node) : 0; }

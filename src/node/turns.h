@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -63,6 +64,9 @@ struct Adoption {
 
 /// The map's store has one for each site, and the ledger that has its value is the site's present one.
 struct Turn {
+  /// In place of a mark, for the simulator and `ranpool run`, whose stores are made for one trial.
+  static constexpr std::uint64_t kAnyMark = 1;
+
   std::uint32_t number = 0;  ///< 0 until the first
   std::uint64_t value = 0;   ///< random
   Holder holder = {};
@@ -72,11 +76,19 @@ struct Turn {
   LedgerNames refused = {};
   Adoption adoption = {};
   std::uint32_t warrant = 0;  ///< as protocol::Warrant
-  /// The site's first turn found the store empty, and the pool no longer new. It lasts.
-  bool follows_wipe = false;
   /// Beside `refused`: the mark that the node has left in the storage that it last found empty.
   LedgerNames empty_storage = {};
+  /// Before the first turn: the mark of the empty storage that waits to take it, and of the one that may.
+  std::uint64_t waiting = 0;
+  std::uint64_t admitted = 0;
 
+  /// `ranpool pool init`. It names the mark, so a copy of the store admits no storage that is wiped later.
+  /// Returns whether one was waiting.
+  bool admit() {
+    if (number != 0 || waiting == 0) return false;
+    admitted = std::exchange(waiting, 0);
+    return true;
+  }
   /// `ranpool pool accept`.
   void accept() { accepted = pages; }
   /// `ranpool pool adopt`. If the node has been refused with a ledger that is not empty, it is about that
@@ -104,21 +116,8 @@ class Turns {
     std::map<int, FolderId> folders;  ///< of the sites that the node has heard last
   };
 
-  /// The operator has said that the pool is new until that air time.
-  explicit Turns(Nanos new_until = kNever) : new_until_(new_until) {}
-
   // For the upper node.
 
-  /// Whether a site that has no turn may have lost it with the whole store: the time for the pool's first
-  /// start is over, and no site has one. For the pool's first sites it is enough that another has found it
-  /// so.
-  bool may_be_wiped(Nanos now, bool is_first_site) const {
-    const std::scoped_lock lock(lock_);
-    if (now <= new_until_ || !stored_) return false;
-    return std::ranges::all_of(*stored_, [](const auto& entry) { return entry.second.number == 0; }) ||
-           (is_first_site &&
-            std::ranges::any_of(*stored_, [](const auto& entry) { return entry.second.follows_wipe; }));
-  }
   /// As last read. Nothing until the store has answered in this life.
   std::optional<Turn> stored(int site) const {
     const std::scoped_lock lock(lock_);
@@ -195,7 +194,6 @@ class Turns {
   }
 
  private:
-  const Nanos new_until_;
   mutable std::mutex lock_;
   std::optional<BySite> stored_;
   Starts starts_;

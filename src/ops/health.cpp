@@ -19,6 +19,7 @@ constexpr std::array kHindrances = {
     std::pair{Counter::link_down, "its network card has no link"},
     std::pair{Counter::hears_nobody, "it hears no other node"},
     std::pair{Counter::clock_unset, "it waits for a peer to tell it the time"},
+    std::pair{Counter::awaits_init, "it waits for `ranpool pool init`"},
     std::pair{Counter::awaits_turn, "it waits for its ledgers or the map's store"},
     std::pair{Counter::joining, "it waits for its upper node to note its run"},
     std::pair{Counter::draining, "it is draining"},

@@ -2,8 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "base/random.h"
-#include "node/air_clock.h"
 
 namespace ranpool::upper {
 
@@ -13,7 +14,8 @@ TurnTaker::TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, I
       calls_(calls),
       ledger_(ledger),
       inquiry_(inquiry),
-      inherited_(ledger.head().next_turn) {
+      inherited_(ledger.head().next_turn),
+      mark_(ledger.writer() != 0 ? ledger.writer() : ledger.reader()) {
   if (term == 0) return;
   holder_ = {context.self.index(), context.boot, term};
   awaited_read_ = context.host.turns().ask_to_read();
@@ -36,9 +38,14 @@ bool TurnTaker::is_adopted(const node::Turn& stored) const {
          (storage == stored.adoption.empty_storage.end() || storage->second == ledger_.writer());
 }
 
+bool TurnTaker::needs_init(const node::Turn& stored) const {
+  return is_empty() && drawn_ == 0 && stored.number == 0 && stored.admitted != mark_ &&
+         stored.admitted != node::Turn::kAnyMark;
+}
+
 TurnTaker::Fitness TurnTaker::fitness(const node::Turn& stored) const {
   if (has_value(stored) && inquiry_.result() == Inquiry::Result::kOpen) return Fitness::kUnknown;
-  return is_latest(stored) || is_adopted(stored) ? Fitness::kFit : Fitness::kUnfit;
+  return is_latest(stored) || is_adopted(stored) || needs_init(stored) ? Fitness::kFit : Fitness::kUnfit;
 }
 
 TurnTaker::Fitness TurnTaker::fitness() const {
@@ -64,7 +71,7 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
     refuse();
     return {};
   }
-  if (follows_wipe_) rule_out_a_wipe();
+  if (awaits_init_) show_mark();
   const Head& head = ledger_.head();
   if (step_ == Step::kSaving && calls_.is_synced(saved_by_)) {
     turns.swap(ledger_.site(), {from_,
@@ -72,8 +79,7 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
                                  .value = head.next_turn,
                                  .holder = holder_,
                                  .pages = pages,
-                                 .warrant = head.warrant,
-                                 .follows_wipe = follows_wipe_ || from_.follows_wipe}});
+                                 .warrant = head.warrant}});
     step_ = Step::kSwapping;
   }
   const std::uint64_t changes = turns.changes();
@@ -82,6 +88,7 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
   const std::optional<node::Turn> stored = is_due ? turns.stored(ledger_.site()) : std::nullopt;
   if (!stored || (step_ != Step::kIdle && *stored == from_)) return {};
 
+  awaits_init_ = false;
   // The site is on its way to another node, whose turns are not this one's to judge.
   if (holder_.term != 0 && stored->holder.term > holder_.term && stored->holder.upper != holder_.upper) {
     is_wanted_ |= std::exchange(step_, Step::kIdle) != Step::kIdle;
@@ -91,6 +98,8 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
     if (found == Fitness::kUnfit) refuse();
     return {};
   }
+  awaits_init_ = needs_init(*stored);
+  if (awaits_init_) return {};
   // Only an `adopt` has come in between. To draw again would take another sync, and it may be repeated
   // sooner.
   node::Turn adopted = from_;
@@ -115,20 +124,26 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
   return accepted;
 }
 
-// It went by its host's clock, and the pool's time may show that the pool is still new.
-void TurnTaker::rule_out_a_wipe() {
-  Head head = ledger_.head();
-  if (head.behind == Head::Behind::kNo || ledger_.has_noted_behind() || !node::AirClock::is_set(context_.now))
-    return;
-  const node::Turns& turns = context_.host.turns();
-  if (!turns.stored(ledger_.site()).value_or(node::Turn{}).follows_wipe ||
-      turns.may_be_wiped(context_.now, true))
-    return;
-  follows_wipe_ = false;
-  head.behind = Head::Behind::kNo;
-  ledger_.set_head(head);
-  context_.host.log(
-      false, fmt::format("by the pool's time it is still new, so site-{} needs no accept", ledger_.site()));
+bool TurnTaker::leave_mark() {
+  if (is_empty() && ledger_.writer() == 0) {
+    ledger_.sign();
+    saved_by_ = calls_.last();
+  }
+  return calls_.is_synced(saved_by_);
+}
+
+void TurnTaker::show_mark() {
+  node::Turns& turns = context_.host.turns();
+  const std::optional<node::Turn> stored = turns.stored(ledger_.site());
+  if (!stored || !needs_init(*stored) || !leave_mark()) return;
+  shown_for_ += shown_for_ > 0 || stored->waiting == mark_ ? 1 : 0;
+  // The follower looks about once a second, and the command may already be waiting for this mark.
+  if (std::has_single_bit(shown_for_)) turns.ask_to_read();
+  // Two starts with different storage must not replace each other's marks without end.
+  if ((shown_for_ > 0 && stored->waiting != 0) || turns.has_swap(ledger_.site())) return;
+  node::Turn shown = *stored;
+  shown.waiting = mark_;
+  turns.swap(ledger_.site(), {*stored, shown});
 }
 
 void TurnTaker::note_empty(node::Turn& turn) {
@@ -154,12 +169,8 @@ void TurnTaker::refuse() {
   node::Turns& turns = context_.host.turns();
   is_stale_ |= drawn_ > 0 || (step_ == Step::kRefusing && !turns.has_swap(ledger_.site()));
   if (is_stale_ || step_ == Step::kRefusing) return;
-  if (is_empty() && ledger_.writer() == 0) {
-    ledger_.sign();
-    saved_by_ = calls_.last();
-  }
   const std::optional<node::Turn> stored = turns.stored(ledger_.site());
-  if (!stored || !calls_.is_synced(saved_by_)) return;
+  if (!leave_mark() || !stored) return;
   node::Turn noted = *stored;
   noted.refused[context_.self.index()] = inherited_;
   if (is_empty()) note_empty(noted);
@@ -180,21 +191,7 @@ void TurnTaker::publish(const node::Turn& stored) {
 
 void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   Head head = ledger_.head();
-  follows_wipe_ &= is_ours;
   if (!is_ours) head.behind = ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack;
-  // Its own clock is unset until it serves.
-  const Nanos host_time = context_.now + context_.host.host_clock_lead();
-  const node::Members::Term term = context_.host.known_map().members().of(NodeId::site(ledger_.site()));
-  if (is_empty() && stored.number == 0 &&
-      context_.host.turns().may_be_wiped(host_time, term.since == 0 && !term.is_out)) {
-    follows_wipe_ = true;
-    head.behind = Head::Behind::kBeganEmpty;
-    context_.host.log(
-        true,
-        fmt::format("neither the application nor the map's store knows site-{}, and the pool's new_until_ns "
-                    "has passed. If this is its first start, nothing is lost: run `ranpool pool accept DIR`",
-                    ledger_.site()));
-  }
   if (is_ours && stored.value != head.next_turn) {
     // Unless this life has seen the swap succeed, either may be the one that a store has.
     const bool is_confirmed = drawn_ > 0 && current_ == head.next_turn;

@@ -7,20 +7,24 @@ namespace ranpool::upper {
 /// Shows, by the map's store, that a ledger is its site's latest. It saves a random value in the ledger
 /// beside the store's last, and then swaps it into the store. So a backup or a copy from before that has
 /// neither value. It takes no turn for a later backup either, if the Inquiry shows that to be one.
+/// A new pool looks like one that has lost everything, so an empty ledger takes a site's first turn only on
+/// the operator's word.
 class TurnTaker {
  public:
-  /// Whether the ledger is the latest or adopted.
+  /// Whether the ledger is the latest or adopted, or has no turn to lose.
   enum class Fitness : std::uint8_t { kUnknown, kFit, kUnfit };
 
   /// The first four outlive it.
   TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger, Inquiry& inquiry, node::Term term);
 
   bool is_latest(const node::Turn& stored) const {
-    return has_value(stored) && inquiry_.result() == Inquiry::Result::kPassed;
+    return has_value(stored) && inquiry_.result() == Inquiry::Result::kPassed && !needs_init(stored);
   }
   Fitness fitness() const;
   /// Whether this life has taken one.
   bool has_turn() const { return has_turn_; }
+  /// Whether it waits for `ranpool pool init`.
+  bool awaits_init() const { return awaits_init_; }
   /// Another ledger has. It lasts.
   bool is_stale() const { return is_stale_; }
   /// Takes another, in the background.
@@ -42,7 +46,10 @@ class TurnTaker {
   bool has_value(const node::Turn& stored) const;
   Fitness fitness(const node::Turn& stored) const;
   bool is_adopted(const node::Turn& stored) const;
-  void rule_out_a_wipe();
+  bool needs_init(const node::Turn& stored) const;
+  /// Returns whether the storage has it for good.
+  bool leave_mark();
+  void show_mark();
   void note_empty(node::Turn& turn);
   void publish(const node::Turn& stored);
   void propose(const node::Turn& stored, bool is_ours);
@@ -52,6 +59,7 @@ class TurnTaker {
   Ledger& ledger_;
   Inquiry& inquiry_;
   std::uint64_t inherited_;  ///< the last life's swap may reach the store after this one has read it
+  Boot mark_;                ///< tells an empty storage from any other
   /// The turn in which an `accept` counts. One in another has been used, and is back with a restored store.
   std::uint64_t current_ = inherited_;
   node::PageNames pages_ = {};
@@ -66,7 +74,8 @@ class TurnTaker {
   bool is_wanted_ = true;
   bool has_turn_ = false;
   bool is_stale_ = false;
-  bool follows_wipe_ = false;
+  bool awaits_init_ = false;
+  std::uint64_t shown_for_ = 0;  ///< slots since the store first had the mark
 };
 
 }  // namespace ranpool::upper

@@ -191,6 +191,7 @@ def run(options: argparse.Namespace) -> Findings:
         stack.callback(drill.stop, signal.SIGKILL)
         for one in drill.hosts.values():
             one.start()
+        subprocess.run([options.program, "pool", "init", pool], check=True, stdout=subprocess.DEVNULL)
         for episode, (kind, blows) in enumerate(drawn):
             told = ", ".join(f"{blow.how} {blow.node} ({blow.lose} lost)" for blow in blows)
             print(f"{episode * every_s:.3f} s, {kind}: {told}", flush=True)

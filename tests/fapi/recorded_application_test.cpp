@@ -25,7 +25,7 @@ class SavedState : public testing::Test {
   /// Returns whether the node has got to propose its turn.
   bool start(Memory& state) {
     fake::Host host;
-    host.turns().set_stored({});
+    host.turns().set_stored({{0, {.admitted = node::Turn::kAnyMark}}});
     RecordedApplication life(deployment, 0, host.history(), state, application);
     const auto node = upper::make_endpoint(deployment.settings, 0, host, life);
     for (Slot slot = 0; slot < 8; ++slot) node->on_time(slot_start(slot));

@@ -16,4 +16,5 @@ class JoinedFile(FaultTest):
         for folder in pool.folders():
             edit(folder / "network.yaml", r"^epoch_ns: \d+$", f"epoch_ns: {pool.epoch_s + 3}000000000")
         pool.start(*pool.servers[:3], pool.upper, pool.site)
+        pool.command("init", "--wait", int(pool.patience_s))
         pool.expect_service()

@@ -252,8 +252,9 @@ class SiteState(FaultTest):
 
     def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))
+        for folder in pool.folders():
+            edit(folder / "network.yaml", "^epoch_ns:.*$", "epoch_ns: 0")
         for node in pool.nodes:
-            edit(node.folder / "network.yaml", "^epoch_ns:.*$", "epoch_ns: 0")
             node.may_exit = True
         pool.start()
         pool.until(

@@ -155,6 +155,7 @@ class Pool(unittest.TestCase):
         epoch = self.configure(options)
         for node in NODES:
             self.start(node)
+        run(f"{RANPOOL} pool init upper-0")
         time.sleep(max(0, epoch + DURATION_S / 4 * TIME_SCALE - time.time()))
         self.processes["server-0"].kill()
         self.processes["server-0"].wait()

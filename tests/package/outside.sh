@@ -51,6 +51,7 @@ if (($(nproc) >= 12)); then
     for node in "${@:2}"; do wait "${pid[$node]}" || true; done
   }
   for node in server-{0,1,2} site-{0,1,2}; do start "$node"; done
+  ranpool pool init true-time --wait 200 &
   expect 137 'starting at byte 0' $receive true-time quickly 20000
   $receive true-time quickly 2>log &
   receiver=$!
@@ -82,6 +83,7 @@ ranpool configure outside --out by-hand --set 'events=[]' --set sites=1 --set ti
   --no-switch --first-port 23100 --start-in 1
 for server in 0 1 2; do ranpool server by-hand $server & done
 ranpool site by-hand 0 &
+ranpool pool init by-hand --wait 200 &
 expect 137 'starting at byte 0' $receive by-hand by-hand.out 2000
 $receive by-hand by-hand.out &
 until cmp -s short by-hand.out; do kill -0 $! && sleep 0.05; done

@@ -25,6 +25,7 @@ ranpool server pool 0 &
 owner=$!
 for server in 1 2; do ranpool server pool $server & done
 examples/receive_file pool received &
+ranpool pool init pool --wait 200
 examples/play_iq pool sent.iq 2>log &
 site=$!
 until [[ -s received ]] && (($(stat -c %s received) > 100000)); do kill -0 $site && sleep 0.05; done

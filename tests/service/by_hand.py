@@ -51,6 +51,9 @@ class Pool:
         with (self.logs / node).open("ab") as log:
             self.processes[node] = subprocess.Popen([self.program, kind, self.folder, *index], stderr=log)
 
+    def init(self) -> None:
+        subprocess.run([self.program, "pool", "init", self.folder, "--wait", str(PATIENCE_S)], check=True)
+
     def kill(self, node: str) -> None:
         process = self.processes.pop(node)
         process.kill()

@@ -201,6 +201,7 @@ def serve(options: argparse.Namespace, work: Path) -> None:
     try:
         for node in NODES:
             pool.start(node)
+        pool.init()
         if not options.no_trend:
             require_traffic(pool, "at the start")
             play_worst_peak(pool, options.time_scale)

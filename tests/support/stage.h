@@ -138,6 +138,9 @@ class Stage {
     for (const auto& [site, swap] : known.wishes().swaps) {
       if (turns[site] == swap.from) turns[site] = swap.to;
     }
+    for (int site = 0; is_trial && site < (applied != nullptr ? applied->exact : settings).sites; ++site) {
+      if (turns[site].number == 0) turns[site].admitted = node::Turn::kAnyMark;
+    }
     known.set_stored(turns, known.asked());
   }
 
@@ -164,6 +167,7 @@ class Stage {
   /// The turns in the map's store. Upper nodes read and write it in each of theirs, while it `has_store`.
   node::Turns::BySite turns;
   bool has_store = true;
+  bool is_trial = true;     ///< so that an empty ledger needs no `ranpool pool init`
   std::vector<Packet> log;  ///< all that real nodes sent
 
  private:

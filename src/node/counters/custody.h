@@ -44,6 +44,7 @@
   X(ledgers_behind, "upper: sites whose ledger has gone back or was adopted, now")                     \
   X(ledgers_stale, "upper: sites whose turn another ledger has taken, so that it stops now")           \
   X(awaits_turn, "upper: 1 if it waits for its ledgers or the map's store, and serves nobody now")     \
+  X(awaits_init, "upper: sites in service that wait for `ranpool pool init`, now")                     \
   X(sites_serving, "upper: sites that it hears and that have not sealed their runs, now")              \
   X(stops_unsynced, "upper: 1 if it has stopped, and its application may lack blocks now")             \
   X(sites_held, "upper: sites whose blocks it takes, now")                                             \

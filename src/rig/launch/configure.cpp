@@ -16,9 +16,6 @@
 namespace ranpool::rig {
 namespace {
 
-// To copy the folder and start the first upper node.
-constexpr live::WallNanos kNewFor = 86'400 * live::kWallSecond;
-
 void check_names(std::string_view option, const std::vector<std::string>& names, int nodes) {
   if (names.empty())
     throw InputError(fmt::format("{} is missing: name hosts for every kind of node", option));
@@ -106,7 +103,6 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
 
   live::AddressBook book;
   book.epoch = epoch;
-  book.new_until = std::clamp(epoch, live::wall_now(), INT64_MAX - kNewFor) + kNewFor;
   book.time_scale = lay_out(scenario, usable_cores(), 0).time_scale;
   if (scenario.transport == Transport::kDpdk && !named.no_switch) {
     throw InputError("nodes started by hand use DPDK on a real switch: give --no-switch");

@@ -30,6 +30,8 @@ MapPlayer::MapPlayer(const Scenario& scenario, Hosts hosts)
   }
   for (const NodeId node : log_.growth.new_nodes()) out_.insert(node);
   log_.spares.assign(out_.begin(), out_.end());
+  log_.turns.push_back(
+      {kLongAgo, membership::TurnBook::of_a_trial(scenario.settings.sites).json(scenario.settings)});
 }
 
 MapClient& MapPlayer::add_client(NodeId id, Lane& lane) {

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 
+from .first_start import FirstStart
 from .host import Host
 from .judge import Ledger, shared_calls, synced_and_later_calls
 from .network import OPERATOR, Network
@@ -57,6 +58,7 @@ class Pool:
         rig: Iterable[str] = (),
         configure: Iterable[Word] = (),
         start_in_s: int = 1,
+        init: bool = True,
     ) -> None:
         """Each node has a host, with a copy of the folder. With `one_host`, all share one, and loopback.
 
@@ -65,6 +67,7 @@ class Pool:
         With `dus`, each upper node is on its site's host, which may only read etcd.
         `settings` are a scenario's keys. The spares are the last of their kind. The kinds in `rig`, `site` or
         `upper`, are the program's own, and leave no record. `configure` are more options for that command.
+        Without `init`, `start` leaves `ranpool pool init` to the test.
         """
         self.patience_s = self.promise_patience_s = PATIENCE_S
         self.network = Network()
@@ -89,6 +92,7 @@ class Pool:
         self.spares = self.servers[servers - spare_servers :] + self.sites[sites - spare_sites :]
         # The operator's, from which the hosts' are copied.
         self.folder = shared.folder if shared else ROOT / "operator"
+        self._first_starts = [FirstStart(upper.name, self.folder) for upper in self.uppers if init]
 
         # Slot 0, on CLOCK_REALTIME.
         self.epoch_s = int(time.time()) + start_in_s
@@ -147,8 +151,12 @@ class Pool:
             if node.is_running:
                 raise HarnessError(f"{node} runs already")
             node.start()
+            for first in self._first_starts:
+                first.on_start(node)
 
     def _end(self, nodes: tuple[Node, ...], how: signal.Signals) -> list[int | None]:
+        for first in self._first_starts:
+            first.on_end(nodes)
         for node in nodes:
             node.send(how)
             node.send(signal.SIGCONT)
@@ -227,6 +235,8 @@ class Pool:
             shutil.copy(self.folder / "etcd.yaml", node.folder)
         for listed in nodes, self.nodes, self.spares:
             listed.append(node)
+        if self._first_starts and kind != "server":
+            self._first_starts.append(FirstStart(name, self.folder))
         if kind == "site":
             ranpool("keygen", "--out", ROOT / "keys", "--sites", len(self.sites))
         return node
@@ -336,6 +346,8 @@ class Pool:
             for node in self.nodes:
                 if node.status is not None and not node.may_exit:
                     raise AssertionError(f"{node} ended by itself, with status {node.status}")
+            for first in self._first_starts:
+                first.persist()
             is_last_try = time.monotonic() > end
             try:
                 if condition():

@@ -29,6 +29,7 @@ class Alone final : public node::Host {
       node->on_datagram({answer.envelope, answer.messages(), now_}, now_);
     }
     node::Turns::BySite stored;
+    for (int site = 0; site < scenario_.settings.sites; ++site) stored[site].admitted = node::Turn::kAnyMark;
     while (now_ < end) {
       for (const auto& [site, swap] : turns_.wishes().swaps) stored[site] = swap.to;
       turns_.set_stored(stored);

@@ -55,6 +55,13 @@ class ByHandTest : public OperatorTest {
     words.insert(words.end(), {RANPOOL_PROGRAM, node.kind_name(), path(name), std::to_string(node.index()),
                                "--keys", path("keys")});
     children.try_emplace(node, command(words, name + ".log"));
+    if (node.kind() == NodeKind::kUpper) init(node);
+  }
+
+  /// The operator's step at that upper node's first start, in the background.
+  void init(NodeId upper) {
+    const Words words = {"ranpool", "pool", "init", path(upper.name()), upper.name(), "--wait", "600"};
+    inits.try_emplace(upper, command(words, upper.name() + ".init"));
   }
 
   void stop_all() {
@@ -73,6 +80,7 @@ class ByHandTest : public OperatorTest {
   std::map<NodeId, live::Socket> sockets;
   std::map<NodeId, Words> wrappers;  ///< what comes before a node's command
   std::map<NodeId, Child> children;
+  std::map<NodeId, Child> inits;
 };
 
 }  // namespace ranpool::rig

@@ -111,6 +111,7 @@ class OwnEnds : public ByHandTest {
     life = std::async(std::launch::async, [this, &application, pool = pool_of(kUpper)] {
       pool.run_upper(0, application, options());
     });
+    init(kUpper);
   }
 
   /// Returns how many blocks were acknowledged.
