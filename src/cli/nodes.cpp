@@ -101,9 +101,14 @@ void add_upgrade_command(CLI::App& app) {
       "--state "
       "/run/ranpool");
   command->add_option("DIR", options->folder, "The folder that `ranpool configure` wrote")->required();
-  command->add_option("--state", options->state, "The nodes' --state, if they had one")
-      ->check(CLI::ExistingDirectory);
+  command->add_option("--state", options->state, "The nodes' --state, if they had one. It may be gone");
   command->callback([options] {
+    // It is in memory, so a reboot takes it, and maybe the folders above it.
+    const std::filesystem::file_status found = std::filesystem::status(options->state);
+    if (exists(found) && !is_directory(found))
+      throw InputError(fmt::format("--state: {} is not a folder", options->state.string()));
+    if (!options->state.empty() && !exists(found))
+      fmt::print("There is no folder {}, as after a reboot.\n", options->state.string());
     bool state = false;
     bool deployment = false;
     if (exists(options->folder / rig::kScenarioFile) || rig::has_released_state(*options)) {

@@ -95,6 +95,17 @@ class SmallInputs(FaultTest):
         write("pool/pool.yaml", "sites: many\n")
         self.assertEqual(ranpool("upgrade", "pool", check=False).status, REFUSED)
 
+    def test_upgrade_after_a_reboot_has_taken_the_state(self) -> None:
+        ranpool("configure", write("net.yaml", f"sites: 2\n{POOL}"), "--out", "pool")
+        Path("pool/pool.yaml").unlink()
+        self.assertIn("pool.yaml: written", ranpool("upgrade", "pool", "--state", "gone").output)
+        Path("link").symlink_to("gone")
+        Path("pool/scenario.yaml").unlink()
+        for state in "gone/", "gone/site-0", "link":
+            self.assertIn(f"no folder {state}", ranpool("upgrade", "pool", "--state", state).output)
+        self.assertFalse(Path("gone").exists())
+        self.assertEqual(ranpool("upgrade", "pool", "--state", "net.yaml", check=False).status, REFUSED)
+
     def test_force_deletes_no_input(self) -> None:
         Path("out").mkdir()
         for name in "pool.yaml", "network.yaml", "alerts.yml":
