@@ -7,6 +7,8 @@
 #include <ocudu/ocuduvec/dot_prod.h>
 #include <ocudu/phy/support/resource_grid_reader.h>
 
+#include "reported_sinr.h"
+
 namespace ranpool::connector {
 namespace {
 
@@ -128,7 +130,8 @@ void Uplink::report(ocudu::pusch_processor_result_notifier& notifier, Ue& ue, co
   ocudu::pusch_processor_result_data data;
   data.context = ue.grant.context;
   data.data.tb_crc_ok = result.status == du::Status::kOk && result.bytes.size() == ue.data.size();
-  data.csi.set_sinr_dB(ocudu::channel_state_information::sinr_type::channel_estimator, result.sinr_db);
+  data.csi.set_sinr_dB(ocudu::channel_state_information::sinr_type::channel_estimator,
+                       sinr_to_report(result));
   if (!std::isnan(result.timing_offset_ns)) {
     data.csi.set_time_alignment(ocudu::phy_time_unit::from_seconds(result.timing_offset_ns * 1e-9));
   }
