@@ -87,14 +87,18 @@ class Player final : public ranpool::fapi::Site {
                       samples.begin());
   }
 
-  void transmit(ranpool::CarrierId /*carrier*/, Slot /*slot*/,
+  // A real radio goes by its own clock, from GNSS or PTP. This one has no antenna, and borrows the site's.
+  bool transmit(ranpool::CarrierId /*carrier*/, Slot slot,
                 std::span<const ranpool::fapi::PdschPdu> /*pdus*/) override {
+    if (!clock || clock() >= ranpool::slot_end(slot)) return false;
     ++aired;
+    return true;
   }
 
   std::size_t blocks() const { return samples_.size() / recording::kSamples; }
 
   std::stop_source done;
+  std::function<ranpool::Nanos()> clock;
   int transmissions = 0;
   int aired = 0;
 
@@ -112,7 +116,9 @@ int main(int argc, char** argv) try {
   const ranpool::Pool pool(argv[1]);
   Player player(read_recording(argv[2]));
   require_slots(pool.network(), player.blocks());
-  pool.run_site(0, player, {.stop = player.done.get_token()});
+  ranpool::AttachOptions options{.stop = player.done.get_token()};
+  options.lend_clock = [&](auto clock) { player.clock = std::move(clock); };
+  pool.run_site(0, player, options);
   std::cerr << "play_iq: " << player.blocks() << " blocks in " << player.transmissions << " transmissions; "
             << player.aired << " downlink slots aired\n";
 } catch (const std::exception& error) {

@@ -26,6 +26,8 @@ The rig's window needed nothing: a block that is neither acknowledged nor in a p
 
 ## The exact rules in 0.7.0
 
+The count of 200 and its exceptions are gone: see [asking the MAC](asking-the-mac.md).
+
 A user's later blocks wait for an unacknowledged one, and 64 from it on stop the user. So a MAC that stops sending a block says so, with `Ues::give_up(ue, seq)`; `Ues::release` says it for all of a UE's.
 A block that the MAC has left out of 200 requests since its NACK is given up too, unless `Site::will_resend` claims it, if something waits for it: a drain, a UE that may not start a block, or a later block that has an ACK or is being refused.
 The count starts again whenever the UE resends a block, in any order, or other UEs' retransmissions leave no room. It stands still while the site is joining or the pool decodes none of its blocks.

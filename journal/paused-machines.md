@@ -11,6 +11,22 @@ This holds for any program. So a lease, a ping before each slot, or a clock outs
 
 Only what lies outside the machine can refuse. `transmit` gives the radio the slot's whole number for that, and the bits are the right ones for that number.
 
+## The radio refuses, and the guard is gone
+
+0.7.1 had the guard that the next two sections describe. It was deleted, because it could not make the count zero. A radio had to check the number anyway, and one that does so needs no guard. The guard cost two pings a slot, and blanked up to 0.64% of a busy host's slots, stretched. It also did nothing for a site that was paused together with a server.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the guard beside the contract | rejected. A radio that keeps the contract gains nothing for those blank slots |
+| State the contract, and leave `transmit` returning nothing | rejected. A radio with no clock would lose the guard in silence, and the site would report a refused slot as aired |
+| `transmit` returns whether it took the slot | chosen. An old radio does not compile until its author has read the contract, and a refusal is counted and reported as blank |
+
+An O-RAN radio refuses later, across its fronthaul, and only counts that. Its adapter returns true, so the report then means that the radio was handed the slot.
+
+The rig's radios never refuse. Their air runs on the site's clock, which the gate has just read, and their devices hear each slot under its number. A second look at the same clock would only hide the gate's faults from the checker. For that reason the fault tests' radio has a clock only in the two tests of this contract.
+
+The setting `radio.may_pause` lived only between two commits before 0.7.1, so no release has stored it.
+
 ## A round trip before each slot
 
 That cuts the stale slots to one. A guarded site pings two servers after each gate, and airs the next slot only if one has answered and is under a slot ahead. These figures are from a trial of the same rule:
@@ -40,8 +56,6 @@ Any stall of both servers for 300 us blanks a slot that had arrived. These runs 
 | --- | --- |
 | A setting, off by default | built first, and deleted. The default was unsafe |
 | Every site | rejected. A real machine cannot be paused so, and would pay for nothing |
-| A site whose processor shows a hypervisor, unless the pool is on loopback | chosen. On loopback the servers are paused with it. A processor other than x86 counts as virtual |
-
-Simulations and sizing therefore stand for sites on real machines.
+| A site whose processor shows a hypervisor, unless the pool is on loopback | chosen for 0.7.1. On loopback the servers are paused with it. A processor other than x86 counts as virtual |
 
 **A wrong guess.** That the guard was ready to be the default. A site whose host's clock was 4 ms behind aired nothing at all, since so small an offset is never corrected. An offset of up to 20 ms is now accepted once it has lasted for 20 ms.

@@ -22,4 +22,4 @@ Checking the claim after the read is not enough. Let B read a log, and pause bef
 | Check by time alone | A node that is woken within that time calls beside its successor |
 | Check every 5 ms, and let a successor wait 5 ms after its claim | Chosen. The wait overlaps the successor's syncs |
 
-The clock is `CLOCK_BOOTTIME`. A virtual machine that is paused with that clock frozen can still begin calls for the rest of its 5 ms. None of these costs was measured.
+The clock is `CLOCK_BOOTTIME`. A virtual machine that is paused with that clock frozen can still begin calls for the rest of its 5 ms. Those repeat its successor's records, since each batch is followed by a look at the claim that no lease spares. So [a Receiver fences by number](what-no-pool-can-tell.md#a-machine-that-is-paused-with-all-its-clocks). None of these costs was measured.

@@ -97,3 +97,25 @@ In history A a phone sends nothing but zeros. In B it sends a padded block, and 
 In history A the link keeps its rate. In B it falls to a tenth. The histories are the same until the first samples queue, and four slots have been granted by then.
 
 **Verdict: holds for those slots.** To refuse in both would leave any link unused, since it could fall to any rate. It does not cover the fifth slot, whose wait for more evidence is a choice, or those that are late again afterwards. This is open as [T4](bugs/T4-slow-link-late-again.md).
+
+## A machine that is paused with all its clocks
+
+In history A a site hands its radio slot N in time. There must be such a history, or the site never airs. Before that call the program reads something for the last time: a clock, a socket or memory. History B is the same up to that read. The machine is then paused for a second, with every clock in it.
+
+The program is in the same state in both, and reads nothing more, so it makes the same call. That is right in A, and a second late in B. Waiting or refusing does not help, since whatever the program waits for is one more read, and B's pause comes after it. A program that refuses in both never airs.
+
+The same holds for an upper node's call of a `Receiver`, with a successor that takes over during the pause.
+
+The argument covers one call. A round trip before each call can stop those after it, and [0.7.1 did that](paused-machines.md) for a site. But one old slot breaks promise 4 as eight do. Only what is called can make the count zero, and whatever stops the one stops the rest. So the radio refuses by its own clock, and a `Receiver` fences by number ([W846](bugs/W846-paused-machine-airs-several-slots.md)).
+
+**Verdict:** not yet checked by a second model.
+
+## A faulty site on a shared link
+
+Sites 0 and 1 share a link, and site 0 is honest. In history A so is site 1, the link has room, and the pool admits a block of site 0 in slot N. There must be such a history, or the pool serves nobody. History B is the same until site 0 has the grant. Site 1 then sends raw packets at its port's full rate until that slot's deadline. They are addressed to no node, and fill the link's queue.
+
+Every node has received the same in both when the grant is sent, so the block is admitted in B. Its samples then wait or are dropped in a switch that no node controls, and it is missed. Site 1 can do this in any slot, or in a random hundredth of them, and be quiet in between. No probe, vote or smaller grant reaches it, since it ignores grants and holds no key that the switch checks. A pool that refuses in B refuses in A too. One that stays away for good after such misses lets site 1 end site 0's service, which is no better.
+
+So no program keeps promise 5 beside a site that breaks the protocol on a link that does not police it. A site that only lies about its round trips does less than this one can. The argument does not say that this one lie cannot be found out: a server that varies its grants might find it. It says that doing so would give no guarantee ([S567](bugs/S567-one-site-hides-a-queue.md)).
+
+**Verdict:** not yet checked by a second model.

@@ -33,7 +33,8 @@ struct Record {
 /// a shared folder, a node that has other sites, or took this one from another node, only gives the site up.
 ///
 /// No call begins before the pool has found the log to be the latest, or adopted, so a start that is refused
-/// makes none. Nor does one begin once another process has restored a receiver from the same folder.
+/// makes none. Nor does one begin once another process has restored a receiver from the same folder, unless
+/// this machine was paused with all its clocks: see Receivers.
 class Receiver {
  public:
   virtual ~Receiver() = default;
@@ -63,9 +64,11 @@ struct DurableOptions {
 /// Makes the receiver of one site, each time that this node takes the site. It and each receiver are called
 /// on that site's own thread, and the receiver is destroyed there once the site has moved on.
 ///
-/// The last node's receiver may still be in one call while the next one is restored. It takes only records
-/// that the next one gets too, under the same numbers. So write each record's effects under its site and
-/// number, where writing them again changes nothing.
+/// The last node's receiver may still be in one call while the next one is restored. If its machine was
+/// paused with all its clocks, it may also begin calls for 5 ms after the pause, however late that is. It
+/// takes only records that the next one gets too, under the same numbers. So fence by number: write each
+/// record's effects under its site and number, where writing them again changes nothing, and let `restore`
+/// undo none of them.
 using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
 
 struct SharedOptions {

@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "base/shortage.h"
-#include "live/hypervisor.h"
 #include "protocol/placement.h"
 
 namespace ranpool::daemon {
@@ -52,7 +51,6 @@ void take_from_book(protocol::Settings& settings, const live::AddressBook& book,
   settings.epoch = book.epoch;
   settings.time_scale = book.time_scale;
   settings.multicast = book.multicast ? std::uint64_t{book.multicast->host} << 16 | book.multicast->port : 0;
-  settings.may_pause = live::may_be_paused_alone(book);
   settings.uplink_copies = book.uplink_copies();
   place_on_hosts(settings, book, known);
 }

@@ -195,14 +195,6 @@ bool ClockCheck::on_datagram(const node::Datagram& datagram) {
   });
 }
 
-void ClockCheck::confirm(Nanos asked, Nanos servers_lead) {
-  behind_since_ = servers_lead < kSlotTime ? kNever : std::min(behind_since_, asked);
-  // An offset that lasts, and is too small to be corrected, is the host's error. It must not end the
-  // downlink.
-  if (behind_since_ == kNever || (is_near(servers_lead) && asked - kNear >= behind_since_))
-    confirmed_at_ = std::max(confirmed_at_, asked);
-}
-
 void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
   if (has_no_say(datagram.envelope.from) || pong.asker != context_.boot ||
       !is_plausible(slot_at(pong.arrived)) || !is_plausible(slot_at(pong.asked)) ||
@@ -213,7 +205,6 @@ void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
                        pong.arrived - pong.asked, AirClock::is_set(pong.arrived), pong};
   // A replay, or a clock that jumped in between.
   if (!is_near(answer.doubt())) return;
-  if (context_.is_server(answer.id) && answer.is_set) confirm(pong.asked, answer.least);
   // A node that has no time takes the answers to earlier rounds too, or a slow path would never give it one.
   if (asked_ == kNever || (is_set() && pong.asked != asked_)) return;
   const bool is_from_site = answer.id.kind() == NodeKind::kSite;

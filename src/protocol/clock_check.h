@@ -63,8 +63,6 @@ class ClockCheck {
   /// How late it may be at this instant. A host's clock that is stepped ahead may be making up for a pause
   /// that no other clock of its machine saw, so it is believed until peers have said otherwise.
   Nanos latest_time() const;
-  /// When the newest ping was sent whose answer showed a server to be under a slot ahead, or steadily near.
-  Nanos confirmed_at() const { return confirmed_at_; }
 
  private:
   static constexpr std::size_t kWitnesses = 5;
@@ -95,7 +93,6 @@ class ClockCheck {
   void add_other_sites();
   void ask();
   void call_other_sites();
-  void confirm(Nanos asked, Nanos servers_lead);
   void on_pong(const node::Datagram& datagram, const Pong& pong);
   void note(const Witness& answer);
   bool has_long_been_unset() const { return rounds_unset_ * slot_start(wait_ticks_) >= kPatience; }
@@ -146,8 +143,6 @@ class ClockCheck {
   Slot wait_ticks_;
   Slot ticks_;
   Nanos asked_ = kNever;
-  Nanos behind_since_ = kNever;
-  Nanos confirmed_at_ = kLongAgo;
   Nanos host_lead_ = kNever;  ///< as of the last look or step
   Nanos maybe_paused_ = 0;    ///< the host's steps ahead that were neither followed nor ruled out
   Nanos stepped_at_ = kLongAgo;

@@ -99,10 +99,7 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
                    : is_full          ? Counter::refused_kept
                                       : Counter::refused_for_memory);
     if (is_full && run_.is_serving()) yield_room(block);
-    mac_.on_outcome(block, {.end = history::End::kRefused,
-                            .t = context_.now,
-                            .server = {},
-                            .waits_for_mark = waits_for_mark(block)});
+    mac_.on_outcome(block, {.end = history::End::kRefused, .t = context_.now, .server = {}});
   }
   return allowed_;
 }

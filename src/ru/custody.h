@@ -27,14 +27,6 @@ class Custody {
   /// A server has no memory for blocks above their marks. They would keep the others out of a short plan,
   /// so they wait for the next ACK.
   void on_memory_refusal();
-  /// Whether a refusal for memory would last, since nothing that is on its way frees any.
-  bool would_wait_for_mark(const PlannedBlock& block) const {
-    return run_.is_serving() && !is_at_mark(block) && is_all_safe();
-  }
-  /// The same for a refusal of the site's own, whatever its cause: memory would have kept the block out too.
-  bool waits_for_mark(const PlannedBlock& block) const {
-    return (kept_.fullness() >= 1 || servers_full_until_ != kLongAgo) && would_wait_for_mark(block);
-  }
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
   IntakeBucket& intake() { return intake_; }

@@ -28,7 +28,6 @@ DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::Settings&
       gate_(context.timing.gate, slots_.size()),
       answers_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))) {
   sections_.reserve(protocol::kMaxDownlinkBlocks);
-  if (context.settings.may_pause) guard_.emplace(context, clock);
 }
 
 DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
@@ -51,7 +50,6 @@ DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
     return nullptr;
   }
   context_.count(Counter::rx_on_time);
-  if (guard_) guard_->on_downlink_from(datagram.envelope.from);
   Gathering& gathering = slots_[wanted.slot];
   if (!gathering.context || gathering.context->slot != wanted.slot) {
     gathering = {};
@@ -107,9 +105,7 @@ bool DownlinkGate::answer(const node::Datagram& datagram) {
 Nanos DownlinkGate::on_time() {
   // The last life may have aired the slots before it.
   first_slot_ = std::min(first_slot_, beyond_gate(context_));
-  bool has_gated = false;
-  const Nanos wake = gate_.advance(context_.now, [&](Slot slot) {
-    has_gated = true;
+  return gate_.advance(context_.now, [&](Slot slot) {
     missing_.on_gate(slot);
     Gathering& gathering = slots_[slot];
     if (!gathering.context || gathering.context->slot != slot) return;
@@ -123,8 +119,6 @@ Nanos DownlinkGate::on_time() {
         std::ranges::any_of(gathering.carriers, [](const auto& one) { return one.is_partial(); });
     gathering = {};
   });
-  if (guard_ && has_gated) guard_->ask();
-  return wake;
 }
 
 bool DownlinkGate::read_sections(Slot slot, CarrierId carrier, Bytes encoded) {
@@ -149,11 +143,12 @@ void DownlinkGate::air(const protocol::SlotContext& of, int eaxc, Bytes encoded)
   if (!radio_.prepare(sections_)) return context_.count(Counter::slots_unsupported);
   // Once the slot is over, what was meant for it is stale. The site may be held up at any instant.
   const auto is_over = [&] { return clock_.latest_time() >= slot_end(slot); };
-  if (slot <= overtaken_ || (guard_ && !guard_->allows(slot)) || is_over()) return;
+  if (slot <= overtaken_ || is_over()) return;
   RANPOOL_INVARIANT(context_, "a carrier's slot airs once",
                     aired_[slot].slot != slot || (aired_[slot].carriers >> eaxc & 1) == 0);
   RANPOOL_INVARIANT(context_, "no slot airs before its gate", context_.now >= gate_.time_of(slot));
-  radio_.transmit(carrier_of(eaxc), slot, sections_);
+  if (!radio_.transmit(carrier_of(eaxc), slot, sections_))
+    return context_.count(Counter::slots_refused_by_radio);
   if (is_over()) doubted_[slot] = slot;
   if (aired_[slot].slot != slot) aired_[slot] = {{slot}};
   aired_[slot].submitter = of.submitter;

@@ -8,7 +8,6 @@
 #include "protocol/clock_check.h"
 #include "protocol/outbox.h"
 #include "ru/missing_submissions.h"
-#include "ru/pause_guard.h"
 #include "ru/radio.h"
 #include "ru/run.h"
 #include "ru/turnover.h"
@@ -77,7 +76,6 @@ class DownlinkGate {
   Slot overtaken_ = slot_at(kLongAgo);  ///< by the pool's time, this slot and all before it are over
   MissingSubmissions missing_{context_};
   protocol::Outbox answers_;
-  std::optional<PauseGuard> guard_;
   std::vector<DownlinkSection> sections_;
   bool has_lost_part_ = false;
 };

@@ -100,8 +100,8 @@ class Ues {
 /// The calls take turns on the thread that also paces the fronthaul, so none may block.
 class Site {
  public:
-  /// In uplink slots of the block's carrier: 100 ms under FDD at 30 kHz, and 500 ms under DDDSU.
-  static constexpr int kPatience = 200;
+  /// In uplink slots of the block's carrier: 8 ms under FDD at 30 kHz, and 40 ms under DDDSU.
+  static constexpr int kAskAfter = 16;
 
   virtual ~Site() = default;
 
@@ -136,12 +136,11 @@ class Site {
   /// none of the last one's downlink airs from here on. A call that did not return is made again in the next
   /// life.
   virtual void ue_ended(UserId /*ue*/, Seq /*first*/) {}
-  /// The block has gone unscheduled for kPatience slots since its NACK, and its UE's later blocks or a
-  /// drain wait for it. Unless this is true it is given up, as by Ues::give_up. Otherwise it is asked again
-  /// as late. Resending any block of the UE starts the count again, as do other UEs' retransmissions that
-  /// leave it no room. But a block that was refused for memory, and must wait for its UE's oldest, starts it
-  /// only for its UE's later blocks. An outage of the pool halts it.
-  virtual bool will_resend(UserId /*ue*/, Seq /*seq*/) const { return false; }
+  /// Whether the MAC still has this unacknowledged block, and means to schedule it again, however late.
+  /// Otherwise it is given up at once, as by Ues::give_up. A MAC that gives up every block that it drops
+  /// returns true. It is asked every kAskAfter slots about each block that has gone unscheduled for as long
+  /// since its NACK, while a later block, a full window or a drain waits for it.
+  virtual bool will_resend(UserId ue, Seq seq) const = 0;
   /// Asked at the start: whether the MAC still has the UEs of this node's last life, with their
   /// unacknowledged blocks. Otherwise they are ended, after all that they had acknowledged.
   virtual bool has_kept_ues() const { return false; }
@@ -157,9 +156,13 @@ class Site {
   /// Asked at the start: whether the radio maps and precodes each PDU's `bits` itself. Otherwise it gets
   /// `symbols`, and a slot is left blank unless all its blocks lie as a short form of one layer does.
   virtual bool maps_downlink() const { return false; }
-  /// Puts a carrier's whole slot on the air. A blank one gets no call. The PDUs are valid during the call.
-  /// They are in PRB order, or as they were submitted if the radio maps.
-  virtual void transmit(CarrierId carrier, Slot slot, std::span<const PdschPdu> pdus) = 0;
+  /// Puts a carrier's whole slot on the air in the slot with that number, and in no other. The radio must go
+  /// by a clock of its own, outside this machine, as an O-RAN radio does: after a pause of the machine with
+  /// all its clocks, the call can come at any later time. Returns false if it has refused the slot, which is
+  /// then blank. A radio that decides later, across a fronthaul, returns true.
+  /// A blank slot gets no call. The PDUs are valid during the call. They are in PRB order, or as they were
+  /// submitted if the radio maps.
+  virtual bool transmit(CarrierId carrier, Slot slot, std::span<const PdschPdu> pdus) = 0;
 };
 
 }  // namespace ranpool::fapi

@@ -26,10 +26,8 @@ struct Outcome {
   Nanos t = 0;                  ///< arrival of the verdict that stood; the deadline if there was none
   Nanos samples_sent = kNever;  ///< when the last sample left
   NodeId server;                ///< whose grant the radio unit followed
-  /// It was refused for memory, and will be until the block at its user's mark has passed or is given up.
-  bool waits_for_mark = false;
-  bool in_part = false;  ///< as protocol::Verdict::in_part, of its first NACK
-  Nanos stretch = 0;     ///< of a missed one: how much later than usual its server let its samples leave
+  bool in_part = false;         ///< as protocol::Verdict::in_part, of its first NACK
+  Nanos stretch = 0;  ///< of a missed one: how much later than usual its server let its samples leave
   bool is_unanswered = false;  ///< as in history::Attempt
 };
 

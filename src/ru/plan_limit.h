@@ -103,7 +103,7 @@ class PlanLimit {
   /// `intake` at most.
   std::span<const std::uint16_t> choose(Slot slot, std::span<const PlannedBlock> blocks,
                                         std::size_t intake = SIZE_MAX) {
-    // Nobody answers an empty plan, and no forgotten block is given up while the credit is short.
+    // Nobody answers an empty plan, so an idle site would keep a short credit for ever.
     empty_plans_ = blocks.empty() ? std::min(empty_plans_ + 1, kIdleSlots) : 0;
     if (empty_plans_ == kIdleSlots && credit().is_short) on_answer({}, {});
     const std::size_t limit =

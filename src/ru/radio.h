@@ -42,8 +42,9 @@ class Radio {
   /// Whatever takes time before a `transmit`, so that the clock is read last. False if this radio cannot send
   /// such blocks.
   virtual bool prepare(std::span<const DownlinkSection> /*sections*/) { return true; }
-  /// Puts the whole downlink slot that was just prepared on the air. A blank slot gets no call.
-  virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
+  /// Puts the whole downlink slot that was just prepared on the air, or refuses it, as fapi::Site::transmit
+  /// does. A blank slot gets no call.
+  virtual bool transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
 };
 
 }  // namespace ranpool::ru

@@ -1,2 +1,2 @@
 ranpool_test(durable ranpool::api)
-target_link_options(test_durable PRIVATE LINKER:--wrap=pread,--wrap=fdatasync)
+target_link_options(test_durable PRIVATE LINKER:--wrap=pread,--wrap=fdatasync,--wrap=clock_gettime)

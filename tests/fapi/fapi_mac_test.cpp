@@ -2,8 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "history/buffer_recorder.h"
-#include "support/open_bug.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -14,6 +15,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::StartsWith;
+
+/// The site asks by then.
+constexpr int kSoon = 2 * fapi::Site::kAskAfter;
+constexpr int kLong = 1000;
 
 class ScriptedSite final : public fapi::Site {
  public:
@@ -33,11 +38,16 @@ class ScriptedSite final : public fapi::Site {
     ended.push_back(ue);
     if (on_end) on_end();
   }
-  bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return resends; }
+  bool will_resend(UserId ue, Seq seq) const override {
+    ++questions;
+    return !dropped.contains({ue, seq});
+  }
   bool takes_any_order() const override { return any_order; }
   bool has_kept_ues() const override { return kept; }
   void receive(Slot /*slot*/, const PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
-  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+  bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+    return false;
+  }
 
   std::vector<PuschPdu> request;
   fapi::Ues* ues = nullptr;
@@ -48,7 +58,8 @@ class ScriptedSite final : public fapi::Site {
   bool any_order = false;
   bool kept = false;
   bool fails = false;
-  bool resends = false;
+  std::set<std::pair<UserId, Seq>> dropped;
+  mutable int questions = 0;
   std::function<void()> on_end;
 };
 
@@ -261,69 +272,36 @@ TEST_F(OwnMac, CarriesOnFromWindowsAsTheThirdReleaseWroteThem) {
   EXPECT_THAT(site.passed, ElementsAre(0, 5));
 }
 
-TEST_F(OwnMac, AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaimsIt) {
+TEST_F(OwnMac, ADroppedBlockIsGivenUpOnceSomethingWaitsForIt) {
   end(send(0), End::kFailed);
-  idle(2 * fapi::Site::kPatience);
-  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  site.dropped = {{3, 0}, {3, 2}};
+  idle(kLong);
+  EXPECT_EQ(site.questions, 0);
 
-  site.resends = true;
   end(send(1), End::kAcked);
-  idle(2 * fapi::Site::kPatience);
-  site.resends = false;
-  end(send(0), End::kFailed);
-  idle(fapi::Site::kPatience - 1);
-  counters.set(node::Counter::joining, 1);
-  idle(fapi::Site::kPatience);
-  EXPECT_THAT(mac->giving_up(), IsEmpty());
-  counters.set(node::Counter::joining, 0);
-  idle(20);
+  idle(kSoon);
   EXPECT_EQ(mac->on_safe(3, 1), 1);
   EXPECT_EQ(mac->mark(3), 2);
 
   end(send(2), End::kFailed);
   mac->set_barred(true);
-  idle(fapi::Site::kPatience + 20);
+  idle(kSoon);
   EXPECT_EQ(mac->given_up_until(3), 3);
 }
 
-TEST_F(OwnMac, ThePatienceCountsFromWhenTheMacHeardTheNack) {
+TEST_F(OwnMac, TheMacIsAskedOnlyAWhileAfterItHeardTheNackAndThenAgainAndAgain) {
   const auto slow = send(0);
   end(send(1), End::kRefused);
   idle(40);
   end(slow, End::kAcked);
   end(send(2), End::kAcked);
-  idle(fapi::Site::kPatience - 2);
+  idle(fapi::Site::kAskAfter - 2);
+  EXPECT_EQ(site.questions, 0);
+  idle(kLong);
   EXPECT_THAT(mac->giving_up(), IsEmpty());
-  idle(20);
+  site.dropped = {{3, 1}};
+  idle(fapi::Site::kAskAfter);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
-}
-
-TEST_F(OwnMac, ABlockThatWaitsForCreditIsNotGivenUp) {
-  end(send(0), End::kFailed);
-  end(send(1), End::kAcked);
-  mac->on_credit({.pdus = 1, .antenna_prbs = 32, .is_short = true});
-  idle(2 * fapi::Site::kPatience);
-  EXPECT_THAT(mac->giving_up(), IsEmpty());
-  mac->on_credit({});
-  idle(2 * fapi::Site::kPatience);
-  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
-}
-
-TEST_F(OwnMac, AForgottenBlockIsGivenUpWhileABusySitesCreditIsShort) {
-  end(plan({{3, 0, 0, 100, 9}}).at(0), End::kFailed);
-  end(send(1), End::kAcked);
-  for (const ru::PlannedBlock& block : plan({{4, 0, 0, 100, 9}, {5, 0, 100, 10, 9}}))
-    end(block, End::kFailed);
-  for (const ru::PlannedBlock& block : plan({{4, 1, 0, 10, 9}, {5, 1, 10, 10, 9}})) end(block, End::kAcked);
-  mac->on_credit({.pdus = 1, .antenna_prbs = 32, .is_short = true});
-  const auto stay_busy = [&] {
-    for (int request = 0; request < fapi::Site::kPatience + 20; ++request)
-      end(plan({{6, mac->next_seq(6), 0, 10, 9}}).at(0), End::kAcked);
-  };
-  stay_busy();
-  EXPECT_THAT(mac->giving_up(), ElementsAre(3, 5)) << "the oldest needs no credit, and the other had enough";
-  stay_busy();
-  EXPECT_THAT(mac->giving_up(), ElementsAre(3, 5, 4));
 }
 
 TEST_F(OwnMac, ABlockThatTheCreditHeldBackCountsAsRefusedOnce) {
@@ -375,9 +353,10 @@ TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
   end(send(0), End::kFailed);
   slot = 18;
   end(send(1), End::kAcked);
-  idle(10 * (fapi::Site::kPatience - 2));
+  site.dropped = {{3, 0}};
+  idle(10 * (fapi::Site::kAskAfter - 2));
   EXPECT_THAT(mac->giving_up(), IsEmpty());
-  idle(10 * 20);
+  idle(10 * fapi::Site::kAskAfter);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
 }
 
@@ -388,17 +367,18 @@ TEST_F(OwnMac, ADroppedBlockHoldsUpItsUserNoLongerUnderTdd) {
   settings.each_carrier[0].duplex = protocol::Duplex::kTdd;
   slot = 3;
   end(send(0), End::kFailed);
+  site.dropped = {{3, 0}};
   slot = 8;
   end(send(1), End::kAcked);
-  idle(fapi::Site::kPatience + 20);
-  const test::OpenBug open_bug("H1200");
+  idle(5 * kSoon);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
 }
 
-TEST_F(OwnMac, AMacThatResendsABlockTooLateIsToldThatTheSiteGaveItUp) {
+TEST_F(OwnMac, AMacThatResendsABlockAgainstItsWordIsToldThatTheSiteGaveItUp) {
   end(send(0), End::kFailed);
   end(send(1), End::kAcked);
-  idle(fapi::Site::kPatience + 20);
+  site.dropped = {{3, 0}};
+  idle(kSoon);
   EXPECT_THAT(plan({{3, 0, 0, 10, 9}}), IsEmpty());
   EXPECT_EQ(mac->on_safe(3, 1), 1);
   EXPECT_THAT(plan({{3, 0, 0, 10, 9}}), IsEmpty());
@@ -407,14 +387,13 @@ TEST_F(OwnMac, AMacThatResendsABlockTooLateIsToldThatTheSiteGaveItUp) {
 
 TEST_F(OwnMac, AWindowFullOfDroppedBlocksIsGivenUpThoughNoneHasAnAck) {
   constexpr Seq kWindow = protocol::Settings::kWindow;
-  site.resends = true;
   for (Seq seq = 0; seq < kWindow; ++seq) end(send(seq), End::kFailed);
-  idle(2 * fapi::Site::kPatience);
+  idle(kLong);
   EXPECT_THAT(mac->giving_up(), IsEmpty());
   EXPECT_FALSE(site.ues->may_start(3));
 
-  site.resends = false;
-  idle(2 * fapi::Site::kPatience);
+  for (Seq seq = 0; seq < kWindow; ++seq) site.dropped.emplace(3, seq);
+  idle(kSoon);
   EXPECT_EQ(mac->on_safe(3, kWindow), kWindow);
   EXPECT_TRUE(site.ues->may_start(3));
 }
@@ -423,163 +402,98 @@ TEST_F(OwnMac, AWindowFullOfDroppedBlocksIsGivenUpThoughNoneHasAnAck) {
 TEST_F(OwnMac, ADroppedBlockIsGivenUpIfALaterOneIsRefused) {
   end(send(0), End::kFailed);
   end(send(1), End::kFailed);
-  idle(2 * fapi::Site::kPatience);
+  site.dropped = {{3, 0}, {3, 1}};
+  idle(kLong);
   EXPECT_THAT(mac->giving_up(), IsEmpty());
 
   end(send(2), End::kRefused);
-  idle(2 * fapi::Site::kPatience);
+  idle(kSoon);
   EXPECT_EQ(mac->on_safe(3, 2), 2);
   end(send(2), End::kAcked);
   EXPECT_EQ(mac->mark(3), 3);
 }
 
-// A UE has one PDU a slot.
-TEST_F(OwnMac, ABlockIsNotGivenUpWhileItsUeResendsAnOlderOne) {
-  for (const End how : {End::kRefused, End::kMissed, End::kFailed}) {
-    const Seq first = mac->mark(3);
-    end(send(first), End::kFailed);
-    end(send(first + 1), End::kFailed);
-    end(send(first + 2), End::kAcked);
-    for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn) end(send(first), how);
-    ASSERT_THAT(mac->giving_up(), IsEmpty());
-    end(send(first), End::kAcked);
-    end(send(first + 1), End::kAcked);
-    EXPECT_EQ(mac->mark(3), first + 3);
-  }
-}
+/// What else a MAC does while it leaves a block unscheduled.
+struct Meanwhile {
+  const char* name;
+  std::optional<PuschPdu> resends = {};
+  End how = End::kFailed;
+  bool is_credit_short = false;
+  bool restarts = false;
+  bool is_joining = false;
+};
 
-TEST_F(OwnMac, ABlockIsNotGivenUpWhileItsUeResendsALaterOne) {
-  for (const End how : {End::kRefused, End::kMissed, End::kFailed}) {
-    const Seq first = mac->mark(3);
-    end(send(first), End::kFailed);
-    end(send(first + 1), End::kFailed);
-    end(send(first + 2), End::kAcked);
-    for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn) end(send(first + 1), how);
-    ASSERT_THAT(mac->giving_up(), IsEmpty());
-    end(send(first + 1), End::kAcked);
-    end(send(first), End::kAcked);
-    EXPECT_EQ(mac->mark(3), first + 3);
-  }
-}
-
-TEST_F(OwnMac, ABlockIsNotGivenUpWhileAnotherUesRetransmissionsLeaveItNoRoom) {
-  end(send(0), End::kFailed);
-  end(send(1), End::kAcked);
-  const auto wide = static_cast<std::uint16_t>(deployment.settings.prbs - 9);
-  for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn)
-    end(plan({{4, 0, 0, wide, 9}}).at(0), End::kFailed);
-  EXPECT_THAT(mac->giving_up(), IsEmpty());
-  for (int turn = 0; turn < 2 * fapi::Site::kPatience; ++turn)
-    end(plan({{5, 0, 0, 10, 9}}).at(0), End::kFailed);
-  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
-}
-
-TEST_F(OwnMac, NorIsOneFromBeforeARestart) {
-  end(send(0), End::kFailed);
-  end(plan({{3, 1, 0, 2, 9}}).at(0), End::kAcked);
-  site.kept = true;
-  begin_life();
-  const auto wide = static_cast<std::uint16_t>(deployment.settings.prbs - 9);
-  for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn)
-    end(plan({{4, 0, 0, wide, 9}}).at(0), End::kFailed);
-  EXPECT_THAT(mac->giving_up(), IsEmpty());
-  for (int turn = 0; turn < 2 * fapi::Site::kPatience; ++turn)
-    end(plan({{5, 0, 0, static_cast<std::uint16_t>(wide - 1), 9}}).at(0), End::kFailed);
-  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
-}
-
-// Its UE has dropped block 0, of 10 PRBs, while another's retransmissions leave room for just that.
-class DroppedAtARestart : public OwnMac {
+/// UE 3's block 1 is left out. Its blocks 0 and 2 are open too, and block 3 has passed.
+class LeftOut : public OwnMac, public testing::WithParamInterface<Meanwhile> {
  protected:
-  DroppedAtARestart() {
-    end(send(0), End::kFailed);
-    end(send(1), End::kAcked);
+  LeftOut() {
+    for (const Seq seq : {0, 1, 2}) end(send(seq), End::kFailed);
+    end(send(3), End::kAcked);
     site.kept = true;
+    if (GetParam().restarts) begin_life(true);
+    if (GetParam().is_credit_short) mac->on_credit({.pdus = 1, .antenna_prbs = 2, .is_short = true});
+    counters.set(node::Counter::joining, GetParam().is_joining ? 1 : 0);
   }
-  ru::PlannedBlock send_wide() { return plan({{3, 2, 0, 50, 9}}).at(0); }
-  void expect_it_is_given_up() {
-    const auto rest = static_cast<std::uint16_t>(deployment.settings.prbs - 10);
-    for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
-      end(plan({{4, 0, 0, rest, 9}}).at(0), End::kFailed);
-    EXPECT_EQ(mac->given_up_until(3), 1);
+  void go_on(int slots) {
+    const std::optional<PuschPdu>& other = GetParam().resends;
+    if (!other) return idle(slots);
+    while (slots-- > 0) end(plan({*other}).at(0), GetParam().how);
   }
 };
 
-TEST_F(DroppedAtARestart, IsGivenUpInABusyCellAfterAnUpgrade) {
-  state.windows[3].widest = 0;
-  begin_life();
-  expect_it_is_given_up();
+TEST_P(LeftOut, StaysOpenForAsLongAsItsMacClaimsIt) {
+  go_on(kLong);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  end(send(1), End::kAcked);
+  EXPECT_THAT(site.passed, ElementsAre(3, 1));
 }
 
-TEST_F(DroppedAtARestart, IsGivenUpInABusyCellThoughAWiderBlockOnceFollowedIt) {
-  end(send_wide(), End::kAcked);
-  idle(20);
-  begin_life();
-  expect_it_is_given_up();
+TEST_P(LeftOut, IsSoonGivenUpIfItsMacHasDroppedIt) {
+  site.dropped = {{3, 1}};
+  go_on(kSoon);
+  for (const Seq seq : {0, 1, 2}) EXPECT_EQ(mac->has_given_up(3, seq), seq == 1) << seq;
 }
 
-TEST_F(DroppedAtARestart, CountsAsWideAsItsKeptSamples) {
-  end(send_wide(), End::kFailed);
-  begin_life();
-  mac->on_kept(phy::make_pusch({}, slot, 3, {0, 10, 9}), 0);
-  expect_it_is_given_up();
-}
+const PuschPdu kOlder{3, 0, 0, 10, 9};
+const PuschPdu kLater{3, 2, 0, 10, 9};
+const PuschPdu kWideOfAnother{4, 0, 0, 264, 9};
 
-TEST_F(DroppedAtARestart, IsGivenUpIfItsCarrierIsNowTooNarrowForIt) {
-  deployment.settings.prbs = 8;
-  begin_life();
-  mac->on_kept(phy::make_pusch({}, slot, 3, {0, 10, 9}), 0);
-  idle(fapi::Site::kPatience + 20);
-  EXPECT_EQ(mac->given_up_until(3), 1);
-}
-
-TEST_F(OwnMac, ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent) {
-  end(send(0), End::kFailed);
-  for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
-    mac->on_outcome(send(1), {.end = End::kRefused, .server = {}, .waits_for_mark = true});
-  EXPECT_EQ(mac->given_up_until(3), 1);
-}
+INSTANTIATE_TEST_SUITE_P(
+    While, LeftOut,
+    testing::Values(Meanwhile{"ItRests"}, Meanwhile{"AnOlderOneFails", kOlder},
+                    Meanwhile{"AnOlderOneIsRefused", kOlder, End::kRefused},
+                    Meanwhile{"AnOlderOneIsMissed", kOlder, End::kMissed},
+                    Meanwhile{"ALaterOneFails", kLater},
+                    Meanwhile{"ALaterOneIsRefused", kLater, End::kRefused},
+                    Meanwhile{"ALaterOneIsMissed", kLater, End::kMissed},
+                    Meanwhile{"ALaterOneTakesAShortCredit", kLater, End::kRefused, true},
+                    Meanwhile{"AnotherUeLeavesNoRoom", kWideOfAnother},
+                    Meanwhile{"ThePoolServesNobody", kWideOfAnother, End::kRefused},
+                    Meanwhile{.name = "TheCreditIsShort", .is_credit_short = true},
+                    Meanwhile{.name = "TheSiteJoins", .is_joining = true},
+                    Meanwhile{.name = "ItRestartsInABusyCell", .resends = kWideOfAnother, .restarts = true}),
+    [](const auto& param) { return param.param.name; });
 
 TEST_F(OwnMac, AMacThatInsistsOnALaterBlockWhileMemoryIsFullMayStillResendTheOlder) {
   end(send(0), End::kFailed);
-  for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
-    mac->on_outcome(send(1), {.end = End::kRefused, .server = {}, .waits_for_mark = true});
-  const test::OpenBug open_bug("W1310");
+  for (int turn = 0; turn < kLong; ++turn) end(send(1), End::kRefused);
+  EXPECT_GT(site.questions, 0);
   EXPECT_EQ(plan({{3, 0, 0, 10, 9}}).size(), 1);
 }
 
-// Those refusals are what keeps the credit short.
-TEST_F(OwnMac, AShortCreditThatGoesToBlocksWhichCannotGoKeepsNoDroppedBlock) {
-  end(send(0), End::kFailed);
-  end(plan({{4, 0, 0, 10, 9}}).at(0), End::kFailed);
-  end(plan({{4, 1, 0, 10, 9}}).at(0), End::kAcked);
-  mac->on_credit({.pdus = 1, .antenna_prbs = 32, .is_short = true});
-  for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn) {
-    mac->on_outcome(plan({{3, 1, 0, 30, 9}}).at(0),
-                    {.end = End::kRefused, .server = {}, .waits_for_mark = true});
-  }
-  EXPECT_THAT(mac->giving_up(), ElementsAre(3, 4));
-}
-
-// Another UE's retransmissions may take the whole carrier.
-TEST_F(OwnMac, NoBlockIsGivenUpWhileThePoolServesNobody) {
-  end(send(0), End::kFailed);
-  end(send(1), End::kAcked);
-  for (int turn = 0; turn < fapi::Site::kPatience; ++turn) {
-    end(plan({{4, 0, 0, 10, 9}}).at(0), turn % 2 == 0 ? End::kRefused : End::kMissed);
-    idle(3);
-  }
-  EXPECT_THAT(mac->giving_up(), IsEmpty());
-  idle(2 * fapi::Site::kPatience);
-  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
-}
-
-TEST_F(OwnMac, AMacMayRestAfterRefusals) {
-  end(send(0), End::kRefused);
-  end(send(1), End::kRefused);
-  idle(3 * fapi::Site::kPatience);
-  EXPECT_THAT(mac->giving_up(), IsEmpty());
-}
+// Only the MAC knows what its silence means.
+static_assert([] {
+  struct Silent : fapi::Site {
+    std::span<const PuschPdu> ul_tti_request(Slot /*slot*/, fapi::Ues& /*ues*/) override { return {}; }
+    void crc_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, fapi::TbCrcStatus /*status*/) override {}
+    void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view /*reason*/) override {}
+    void receive(Slot /*slot*/, const PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
+    bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+      return false;
+    }
+  };
+  return std::is_abstract_v<Silent>;
+}());
 
 TEST_F(OwnMac, ANumberThatWasUsedBeforePassesOnlyOnceAndOnlyJustAfterACrash) {
   for (Seq seq = 0; seq < 100; ++seq) end(send(seq), End::kAcked);

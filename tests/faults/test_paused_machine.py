@@ -9,7 +9,62 @@ SLOT_S = 0.0005
 PAUSE_S = 0.1
 
 
+def give_the_radio_a_clock(pool: Pool) -> float:
+    """It runs on through any pause. Returns when its slot 0 began, as `now` gives it."""
+    # A stall between the two readings makes it later.
+    epoch = min(-(time.time() - pool.epoch_s) / TIME_SCALE + now() for _ in range(5))
+    pool.site.turn(radio_epoch_s=epoch * TIME_SCALE, radio_slot_s=SLOT_S * TIME_SCALE)
+    pool.serve()
+    return epoch
+
+
 class PausedMachine(FaultTest):
+    def expect_only_timely_slots(self, pool: Pool, epoch: float, resumed: float) -> None:
+        """The radio refuses what is old, the site counts that, and the downlink comes back."""
+        site = pool.site
+        pool.expect("it airs again", lambda: site.count("air", since=resumed) > 200)
+        refused = site.records("too_late")
+        self.assertTrue(all(one.value for one in refused), "a slot came under another's number")
+        pool.expect(
+            "refusals are counted", lambda: site.metric("slots_refused_by_radio_total") >= len(refused)
+        )
+        # One may have been under way at the pause, and is noted only now.
+        aired = site.records("air", since=resumed)[1:]
+        self.assertEqual([one.slot for one in aired if epoch + (one.slot + 1) * SLOT_S < resumed], [])
+
+    def test_paused_machine_is_told_nothing_and_its_radio_airs_no_old_slot(self) -> None:
+        pool = self.serving(Pool())
+        site, frozen, epoch = pool.site, 0.0, give_the_radio_a_clock(pool)
+        for _ in range(5):
+            pool.pause(site)
+            began = now()
+            heal = pool.cut([site], [*pool.servers, pool.upper])
+            pool.allow(PAUSE_S)
+            frozen += now() - began
+            site.host.set_clock(-frozen, frozen)
+            resumed = now()
+            pool.resume(site)
+            pool.allow(0.02)
+            heal()
+            pool.serve()
+            self.expect_only_timely_slots(pool, epoch, resumed)
+        pool.kill(pool.servers[0])
+        self.expect_only_timely_slots(pool, epoch, now())
+        pool.judge()
+
+    def test_machine_that_is_paused_with_the_whole_pool_airs_no_old_slot(self) -> None:
+        pool = self.serving(Pool(one_host=True))
+        epoch = give_the_radio_a_clock(pool)
+        pool.pause(*pool.nodes)
+        began = now()
+        pool.allow(PAUSE_S)
+        pool.site.host.set_clock(0, now() - began)
+        resumed = now()
+        pool.resume(*pool.nodes)
+        self.expect_only_timely_slots(pool, epoch, resumed)
+        self.assertGreater(pool.site.count("too_late", since=resumed), 1)
+        pool.judge()
+
     def test_machine_of_a_site_is_paused_with_its_clocks(self) -> None:
         pool = self.serving(Pool())
         site, frozen = pool.site, 0.0

@@ -20,7 +20,7 @@ class ResendingOrder(FaultTest):
 
     def test_mac_resends_by_harq_process_after_fades_have_filled_the_third_copy(self) -> None:
         pool = self.use(Pool(settings={"radio.kept_mb": 1, "carrier.prbs": 106}))
-        pool.site.turn(resends_by_process=1, claims_blocks=1, load=1, prbs=24)
+        pool.site.turn(resends_by_process=1, load=1, prbs=24)
         pool.start()
         pool.serve()
         for _ in range(8):

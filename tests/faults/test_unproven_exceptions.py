@@ -144,45 +144,6 @@ class UnprovenExceptions(FaultTest):
         pool.start()
         pool.judge(may_alarm=True)
 
-    def test_paused_machine_is_told_nothing_and_airs_at_most_one_slot(self) -> None:
-        flags = Path("/proc/cpuinfo").read_text().split()
-        if "sse2" in flags and "hypervisor" not in flags:
-            self.skipTest("only a virtual machine can be paused with all its clocks")
-        pool = self.serving(Pool())
-        self.pause_with_all_clocks(pool)
-        pool.kill(pool.servers[0])
-        since = now()
-        pool.expect("it airs on", lambda: pool.site.count("air", since=since) > 200)
-
-    @open_bug("W846")
-    def test_machine_that_is_paused_with_the_whole_pool_airs_at_most_one_old_slot(self) -> None:
-        pool = self.serving(Pool(one_host=True))
-        pool.pause(*pool.nodes)
-        began, before = now(), pool.site.count("air")
-        pool.allow(0.1)
-        pool.site.host.set_clock(0, now() - began)
-        pool.resume(*pool.nodes)
-        pool.allow(0.05)
-        self.assertLessEqual(len({air.slot for air in pool.site.records("air")[before:]}), 1)
-
-    def pause_with_all_clocks(self, pool: Pool) -> None:
-        site, frozen = pool.site, 0.0
-        for _ in range(5):
-            pool.pause(site)
-            began = now()
-            heal = pool.cut([site], [*pool.servers, pool.upper])
-            pool.allow(0.1)
-            frozen += now() - began
-            site.host.set_clock(-frozen, frozen)
-            before = site.count("air")
-            pool.resume(site)
-            pool.allow(0.02)
-            stale = {air.slot for air in site.records("air")[before:]}
-            # One may have been under way at the pause.
-            self.assertLessEqual(len(stale), 1, stale)
-            heal()
-            pool.serve()
-
     def test_adopt_for_a_backup_admits_no_empty_mount(self) -> None:
         pool = self.serving(Pool())
         upper, backup = pool.upper, pool.upper.ledgers.read_bytes()

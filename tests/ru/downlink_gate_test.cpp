@@ -220,6 +220,22 @@ TEST_F(Gate, AForeignCarrierAndOverlappingSectionsAreNotAired) {
   EXPECT_EQ(aired(), right);
 }
 
+// The site's machine was paused with all its clocks, and nothing has told it.
+TEST_F(Gate, ASlotThatTheRadioRefusesByItsOwnClockIsCountedAndToldAsBlank) {
+  cell.radio_slot = kSlot + 1;
+  const Encoded next{.context = {kSlot + 1, 1}};
+  send(packets());
+  send(packets(next));
+  EXPECT_EQ(aired(), Aired({{1, kSlot + 1, next.bits()}}));
+  EXPECT_EQ(stage.counter(kSite, node::Counter::slots_refused_by_radio), 1);
+  EXPECT_EQ(stage.counter(kSite, node::Counter::slots_aired), 1);
+  stage.say({kUpper}, kSite, protocol::AskAired{kSlot});
+  const auto told = stage.sent<protocol::Aired>();
+  EXPECT_EQ(told.at(0).slot, kSlot);
+  EXPECT_EQ(told.at(0).carriers, 0);
+  EXPECT_EQ(told.at(1).carriers, 0b10);
+}
+
 TEST_F(Gate, WhatTheRadioCannotSendIsBlankAndIsToldAsSuch) {
   cell.can_send = false;
   send(packets());

@@ -33,7 +33,10 @@ class ThreeBlocks final : public fapi::Site {
   void error_indication(Slot slot, const fapi::PuschPdu& /*pdu*/, std::string_view why) override {
     FAIL() << slot << why;
   }
-  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+  bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+    return false;
+  }
+  bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return false; }
 
   bool any_order = false;
   std::vector<TbCrcStatus> heard;

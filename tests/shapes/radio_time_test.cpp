@@ -39,7 +39,10 @@ class RealTimeSite final : public fapi::Site {
   void error_indication(Slot /*slot*/, const fapi::PuschPdu& /*pdu*/, std::string_view reason) override {
     ADD_FAILURE() << reason;
   }
-  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+  bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+    return false;
+  }
+  bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return false; }
 
   nr::PuschPdu sent = phy::make_pusch({}, kSlot, 0, phy::ShortPusch{0, 40, 22}).pdu;
   std::vector<int> symbols_when_asked;

@@ -132,14 +132,17 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
   bool foresees() const override { return knows_ahead; }
   bool prepare(std::span<const ru::DownlinkSection> /*sections*/) override { return can_send; }
-  void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
+  bool transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
+    if (slot < radio_slot) return false;
     Block bits;
     for (const ru::DownlinkSection& section : sections)
       bits.insert(bits.end(), section.bits.begin(), section.bits.end());
     aired.push_back({carrier, slot, std::move(bits)});
     if (on_transmit) on_transmit(sections);
+    return true;
   }
 
+  Slot radio_slot = slot_at(kLongAgo);  ///< by the radio's own clock, which refuses earlier ones
   std::function<void(Slot)> before_plan;
   std::function<void(std::span<const ru::DownlinkSection>)> on_transmit;
   /// May change what a device is about to send.

@@ -66,7 +66,9 @@ class ShapesSite : public fapi::Site {
   }
   bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return true; }
   bool has_kept_ues() const override { return has_sent_; }
-  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+  bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+    return false;
+  }
 
   void expect_each_delivered_once(const fake::Application& application) const {
     for (const Ue& ue : ues) {

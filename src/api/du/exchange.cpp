@@ -165,8 +165,10 @@ void Exchange::receive(Slot slot, const fapi::PuschPdu& pdu, std::span<nr::Iq> s
   if (const auto sent = find(slot, pdu.ue)) sent->samples.copy_to(samples);
 }
 
-void Exchange::transmit(CarrierId carrier, Slot slot, std::span<const fapi::PdschPdu> pdus) {
+// The bits go back to the DU under their slot's number, and it is the DU's radio that refuses a late one.
+bool Exchange::transmit(CarrierId carrier, Slot slot, std::span<const fapi::PdschPdu> pdus) {
   change([&] { downlink_.on_encoded(carrier, slot, pdus); });
+  return true;
 }
 
 std::span<const upper::DownlinkBlock> Exchange::downlink(CarrierId carrier, Slot slot) {

@@ -49,7 +49,7 @@ class Exchange final : public fapi::Site, public upper::Sender {
   bool has_samples(Slot slot, UserId ue, int symbols) override;
   void receive(Slot slot, const fapi::PuschPdu& pdu, std::span<nr::Iq> samples) override;
   bool maps_downlink() const override { return true; }
-  void transmit(CarrierId carrier, Slot slot, std::span<const fapi::PdschPdu> pdus) override;
+  bool transmit(CarrierId carrier, Slot slot, std::span<const fapi::PdschPdu> pdus) override;
 
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
   bool uses_special_slots() const override { return true; }

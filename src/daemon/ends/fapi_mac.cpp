@@ -21,8 +21,6 @@ using protocol::Settings;
 constexpr std::array kStatuses = {TbCrcStatus::kPass, TbCrcStatus::kFail, TbCrcStatus::kRefused,
                                   TbCrcStatus::kMissed};
 
-constexpr int kRequestsPerSweep = 16;
-
 void relist(std::vector<UserId>& list, UserId user, bool was_on, bool is_on) {
   if (is_on && !was_on) list.push_back(user);
   if (was_on && !is_on) std::erase(list, user);
@@ -79,7 +77,7 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
       site_(site),
       ues_(state.windows.size()),
       cells_(deployment.settings, index, host, has_served),
-      requests_(deployment.settings.carriers_per_site),
+      uplink_slots_(deployment.settings.carriers_per_site),
       has_lost_state_(site.has_kept_ues() && !has_served) {
   request_.reserve(Settings::kMaxBlocksPerPlan);
   plan_.reserve(Settings::kMaxBlocksPerPlan);
@@ -126,8 +124,8 @@ std::size_t FapiMac::index_of(UserId user) const {
   return user - first_user_;
 }
 
-FapiMac::Requests& FapiMac::requests(UserId user) {
-  return requests_[settings_->carrier_of(user) % requests_.size()];
+std::int64_t FapiMac::uplink_slots(UserId user) const {
+  return uplink_slots_[settings_->carrier_of(user) % uplink_slots_.size()];
 }
 
 bool FapiMac::may_start(UserId ue) const {
@@ -207,7 +205,7 @@ std::string_view FapiMac::fault_of_block(const PuschPdu& pdu, const phy::Pusch& 
   const Process& open = process(pdu.ue, pdu.seq);
   if (!own.is_open(pdu.seq)) {
     return open.expired == pdu.seq
-               ? "the site has given the block up, after kPatience unscheduled slots. See Site::will_resend"
+               ? "the site has given the block up, since Site::will_resend was false of it"
                : "its seq is neither an open block's nor next_seq";
   }
   if (open.on_air != kNoSlot) return "the block's last transmission has had no CRC.indication yet";
@@ -252,57 +250,20 @@ Seq FapiMac::awaited_until(UserId user) {
   if (!may_start(user)) return own.next();
   // Where memory is short, only the block at the mark may go, and so no later one can have an ACK.
   for (Seq seq = own.next(); seq-- > own.mark;) {
-    const Process& later = process(user, seq);
-    if (own.is_acked(seq) ||
-        (later.waited > 0 && requests(user).count - later.idle_since <= kRequestsPerSweep))
-      return seq;
+    if (own.is_acked(seq) || process(user, seq).waited > 0) return seq;
   }
   return own.mark;
 }
 
-int FapiMac::prbs_at_most(UserId user, const Process& open) const {
-  const int most = std::min(most_prbs_, settings_->prbs_of(settings_->carrier_of(user)));
-  // With no PDU, an earlier life planned it and never sent it. If that was an earlier release, it seems to
-  // fit anywhere. One that is wider than its carrier now is must not wait for room.
-  const int prbs = open.last.head.rb_size;
-  return std::min<int>(prbs != 0 ? prbs : ues_[index_of(user)].at_start.widest, most);
-}
-
-Slot FapiMac::oldest_start() {
-  Slot oldest = slot_at(kNever);
-  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
-    // A forgotten block that nothing waits for stays open, and must not shield the others.
-    for (Seq seq = mark(user), until = awaited_until(user); seq < until; ++seq) {
-      if (window(user).is_open(seq)) oldest = std::min(oldest, process(user, seq).started);
-    }
-  }
-  return oldest;
-}
-
 void FapiMac::sweep(UserId first) {
-  const Requests& its = requests(first);
-  const int antennas = settings_->carrier(settings_->carrier_of(first)).antennas;
-  const Slot needs_no_credit = credit_.is_short ? oldest_start() : slot_at(kNever);
   for (UserId user = first; user < first + settings_->users_per_carrier; ++user) {
-    UeWindow& own = window(user);
+    const UeWindow& own = window(user);
     if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
-    int widest = 0;
-    for (Seq seq = own.mark; seq < own.next(); ++seq) {
+    for (Seq seq = own.mark, until = awaited_until(user); seq < until; ++seq) {
       Process& open = process(user, seq);
-      const int prbs = prbs_at_most(user, open);
-      // Other UEs' retransmissions may crowd a block out.
-      if (prbs > its.spare_prbs || (open.started > needs_no_credit && prbs * antennas > spare_credit_))
-        open.idle_since = its.count;
-      if (own.is_open(seq)) widest = std::max(widest, prbs);
-    }
-    own.widest = static_cast<std::uint16_t>(widest);
-    const Seq until = awaited_until(user);
-    for (Seq seq = own.mark; seq < until; ++seq) {
-      Process& open = process(user, seq);
-      if (!own.is_open(seq) || open.on_air != kNoSlot || its.count - open.idle_since < fapi::Site::kPatience)
-        continue;
-      open.idle_since = its.count;
-      if (!site_.will_resend(user, seq) && give_up(user, seq)) open.expired = seq;
+      if (is_idle(user, seq) && uplink_slots(user) - open.idle_since >= fapi::Site::kAskAfter &&
+          !site_.will_resend(user, seq) && give_up(user, seq))
+        open.expired = seq;
     }
   }
 }
@@ -322,21 +283,9 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   Process& open = process(pdu.ue, pdu.seq);
   UeWindow& own = window(pdu.ue);
   const bool is_new = pdu.seq == own.next();
-  had_credit_to_spare_ |= is_new || open.waits_for_mark;
   if (is_new) {
-    own.widest = std::max<std::uint16_t>(own.blocks == 0 ? 0 : own.widest, pusch.pdu.rb_size);
     ++own.blocks;
     open = {};
-    open.started = slot;
-  } else {
-    // A UE has one PDU a slot, so a MAC that resends has passed no block over, in whatever order it goes.
-    // But a block that cannot go before an older one would keep that one for ever.
-    for (Seq other = open.waits_for_mark ? pdu.seq + 1 : own.mark; other < own.next(); ++other)
-      process(pdu.ue, other).idle_since = requests(pdu.ue).count;
-    if (!open.waits_for_mark) {
-      requests(pdu.ue).spare_prbs -= pusch.pdu.rb_size;
-      spare_credit_ -= pusch.pdu.rb_size * pusch.antennas;
-    }
   }
   open.owes_refusal = pdu.held_back.value_or(is_new && credit_.is_short) && open.waited == 0 &&
                       !std::exchange(open.was_held_back, true);
@@ -359,30 +308,17 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
     return settings.carries(settings.carrier_of(first_user_) + index, Direction::kUplink, slot);
   };
   bool any = false;
-  for (int index = 0; index < settings.carriers_per_site; ++index) {
-    requests_[index].spare_prbs = settings.prbs_of(settings.carrier_of(first_user_) + index);
-    any = any || has_uplink(index);
-  }
+  for (int index = 0; index < settings.carriers_per_site; ++index) any = any || has_uplink(index);
   if (slot < 0 || !any) return {};
   credit_.is_serving = is_serving();
-  spare_credit_ = credit_.antenna_prbs;
-  had_credit_to_spare_ = false;
   site_.credit_indication(slot, credit_);
   // The site's own list may change under the calls that follow.
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
   for (const PuschPdu& pdu : request_) schedule(slot, pdu);
-  // A block that waits for credit has not been forgotten, unless the MAC has some to spare for a new one,
-  // or for one that cannot go before an older one. The refusals of those would keep the credit short for
-  // ever.
-  if (credit_.is_short && !had_credit_to_spare_) return plan_;
   for (int index = 0; index < settings.carriers_per_site; ++index) {
-    if (!has_uplink(index)) continue;
-    if (Requests& its = requests_[index]; its.uncounted > 0) {
-      --its.uncounted;
-    } else if (counters_.get(node::Counter::joining) == 0 && ++its.count % kRequestsPerSweep == 0) {
+    if (has_uplink(index) && ++uplink_slots_[index] % fapi::Site::kAskAfter == 0)
       sweep(first_user_ + index * settings.users_per_carrier);
-    }
   }
   return plan_;
 }
@@ -417,7 +353,7 @@ void FapiMac::indicate(Slot slot, const PuschPdu& pdu, TbCrcStatus status) {
   const auto tell = [&](const Indication& next, TbCrcStatus its) {
     if (Process& open = process(next.pdu.ue, next.pdu.seq); open.on_air == next.slot) {
       open.on_air = kNoSlot;
-      open.idle_since = requests(next.pdu.ue).count;
+      open.idle_since = uplink_slots(next.pdu.ue);
     }
     site_.crc_indication(next.slot, next.pdu, its);
   };
@@ -449,12 +385,6 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
                                                                : Heard::kNot;
   if (open.heard != Heard::kNot) ++open.as_fourth;
   if (pusch.transmission + 1 < phy::kMaxTransmissions) open.as_fourth = 0;
-  open.waits_for_mark = outcome.waits_for_mark;
-  if (outcome.end == End::kAcked || outcome.end == End::kFailed) {
-    for (Requests& each : requests_) each.uncounted = 0;
-  } else if (!outcome.waits_for_mark) {
-    for (Requests& each : requests_) each.uncounted = kRequestsPerSweep;
-  }
   ru::Outcome told = outcome;
   // The upper node would drop the block of a UE that it has ended meanwhile.
   if (told.end == End::kAcked && window(pusch.user).has_ended()) told.end = End::kMissed;

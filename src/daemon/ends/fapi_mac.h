@@ -84,14 +84,12 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     Slot on_air = kNoSlot;
     Seq seq = 0;
     std::optional<Seq> expired = {};  ///< the same, once the site has given the block up
-    Slot started = kNoSlot;
-    std::int64_t idle_since = 0;  ///< in its carrier's requests
-    protocol::PackedPusch last;   ///< its latest transmission, which has no PRBs if there was none
-    bool is_whole = false;        ///< the MAC gave that as a whole PDU
+    std::int64_t idle_since = 0;      ///< in its carrier's uplink slots
+    protocol::PackedPusch last;       ///< its latest transmission, which has no PRBs if there was none
+    bool is_whole = false;            ///< the MAC gave that as a whole PDU
     Heard heard = Heard::kNot;
     std::uint8_t waited = 0;
-    std::uint8_t as_fourth = 0;   ///< how many have been combined with the same first three
-    bool waits_for_mark = false;  ///< by its last outcome
+    std::uint8_t as_fourth = 0;  ///< how many have been combined with the same first three
     bool was_held_back = false;
     bool owes_refusal = false;  ///< for that, which is counted with this transmission's outcome
   };
@@ -115,13 +113,6 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     UserId user = 0;
     Slot due = kNoSlot;  ///< none in a new life, which airs nothing that was meant for the last
   };
-  /// One carrier's part in the requests. Only those count in which it has an uplink slot.
-  struct Requests {
-    std::int64_t count = 0;  ///< while the site was not joining
-    /// While the pool decodes nothing, retransmissions crowd out blocks that the MAC still means to send.
-    int uncounted = 0;
-    int spare_prbs = 0;  ///< what the last one's retransmissions have left
-  };
   static constexpr Slot kNoSlot = slot_at(kLongAgo);
 
   bool may_start(UserId ue) const override;
@@ -135,7 +126,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   }
   /// Throws InputError for another site's.
   std::size_t index_of(UserId user) const;
-  Requests& requests(UserId user);
+  std::int64_t uplink_slots(UserId user) const;
   bool is_on_air(UserId user) const;
   bool is_serving() const { return !barred_ && counters_.get(node::Counter::joining) == 0; }
   /// Whether the UE has gone, though the MAC cannot know yet.
@@ -144,11 +135,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   void tell_ends(Slot slot);
   /// The UE's open blocks below this one hold up a later block, a new one or a drain.
   Seq awaited_until(UserId user);
-  int prbs_at_most(UserId user, const Process& open) const;
   /// Moves on those of a carrier's streams that would otherwise stand for ever.
   void sweep(UserId first);
-  /// When the oldest of the site's open blocks started that anything waits for.
-  Slot oldest_start();
   /// Gives the CRC.indication, as soon as the UE has had those of its earlier slots.
   void indicate(Slot slot, const fapi::PuschPdu& pdu, fapi::TbCrcStatus status);
   /// Whether an earlier life had the block acknowledged, and may have died before the MAC heard. True once.
@@ -176,13 +164,11 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   CellChange cells_;
   std::vector<fapi::PuschPdu> request_;
   fapi::Credit credit_;
-  int spare_credit_ = 0;  ///< what the last request's retransmissions have left of its `antenna_prbs`
-  bool had_credit_to_spare_ = false;  ///< the last request
   std::vector<ru::PlannedBlock> plan_;
   /// By symbol, the first PRB that the plan has left free on its last carrier.
   std::array<int, kSymbolsPerSlot> free_from_{};
   std::string reason_;
-  std::vector<Requests> requests_;  ///< by carrier
+  std::vector<std::int64_t> uplink_slots_;  ///< by carrier, how many the MAC has been asked for
   std::vector<UserId> giving_up_;
   std::vector<UserId> departures_;
   std::vector<Ending> endings_;

@@ -36,8 +36,8 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
 
   bool prepare(std::span<const ru::DownlinkSection> sections) override { return downlink_.prepare(sections); }
 
-  void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> /*sections*/) override {
-    site_.transmit(carrier, slot, downlink_.pdus());
+  bool transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> /*sections*/) override {
+    return site_.transmit(carrier, slot, downlink_.pdus());
   }
 
  private:

@@ -9,7 +9,9 @@
 namespace ranpool::daemon {
 
 static_assert(protocol::Settings::kWindow <= 64, "a window's blocks are the bits of one word");
-static_assert(sizeof(UeWindow) == 32 && offsetof(UeWindow, stage) == 24, "state files of 0.3.0 must open");
+static_assert(sizeof(UeWindow) == 32 && offsetof(UeWindow, stage) == 24 &&
+                  offsetof(UeWindow, acked_below) == 28,
+              "state files of 0.3.0 must open");
 
 void UeWindow::upgrade() {
   if (stage >= Stage::kAttached) return;

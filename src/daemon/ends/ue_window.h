@@ -12,7 +12,7 @@ struct UeWindow {
   /// At kEnded the place has its next generation, and the site's MAC has not been told yet.
   enum class Stage : std::uint8_t { kOldAttached, kOldLeft, kAttached, kLeft, kEnded };
 
-  static UeWindow ended_for(Seq first) { return {first, 0, 0, Stage::kEnded, 0, 0, 0}; }
+  static UeWindow ended_for(Seq first) { return {first, 0, 0, Stage::kEnded, 0, 0}; }
   /// Before anything else is called.
   void upgrade();
 
@@ -41,7 +41,6 @@ struct UeWindow {
   std::uint64_t acked;     ///< likewise
   Stage stage;
   std::uint8_t blocks;
-  std::uint16_t widest;       ///< no open block has more PRBs. Padding before 0.6.0
   std::uint32_t acked_below;  ///< at least this many just below the mark were acknowledged
 
  private:

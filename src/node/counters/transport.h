@@ -15,6 +15,8 @@
   X(rx_on_time, "sample datagrams that came in their window")                                    \
   X(rx_early, "sample datagrams that came before their window")                                  \
   X(rx_late, "sample datagrams that came after their window")                                    \
+  X(plans_skipped, "site: slots that began before it had sent their plan")                       \
+  X(slots_refused_by_radio, "site: downlink slots that its radio refused as late")               \
   X(queue_overflows, "packets that found a socket's buffer, or a ring between shards, full")     \
   X(other_vlan_frames, "frames for this node that were dropped for their VLAN")                  \
   X(card_drops, "packets that the network card dropped, for lack of room or buffers")            \

@@ -48,7 +48,9 @@ class FapiCell final : public ru::Mac, private fapi::Site {
   bool has_kept_ues() const override { return has_served_; }
   // The rig's own radio asks the cell.
   void receive(Slot /*slot*/, const fapi::PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
-  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+  bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+    return false;
+  }
 
   const protocol::Settings& settings_;
   Cell& cell_;

@@ -130,7 +130,9 @@ class Phones final : public fapi::Site, public Devices {
 
   // The rig's radio asks `transmission` instead, and there is no downlink.
   void receive(Slot /*slot*/, const PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
-  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+  bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+    return false;
+  }
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
 
   const Scenario& scenario_;

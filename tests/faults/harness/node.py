@@ -29,7 +29,8 @@ SITE_KNOBS: dict[str, Word] = {
     "gives_up_after": 0,  # failures; 0 is never
     "any_nack_fails": 0,  # a refusal or a miss counts as one of those
     "resends_by_process": 0,  # the lowest HARQ process first, and not the oldest block
-    "claims_blocks": 0,  # `will_resend` is true of each that is open
+    "radio_slot_s": 0,  # in wall time, for a radio that refuses late slots. With 0 it shows all that it gets
+    "radio_epoch_s": 0,  # when that radio's slot 0 began, by CLOCK_MONOTONIC
     "closes_descriptors": 0,  # 0 to 2, before its run call. It then hears no knobs
     "leave": 0,  # the chance that a UE leaves in a slot
     "keeps_ues": 1,  # through a restart, though never through a reboot

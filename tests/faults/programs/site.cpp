@@ -63,7 +63,7 @@ class Mac final : public fapi::Site {
 
   bool will_resend(UserId place, Seq seq) const override {
     const Block& block = ues_[place % ues_.size()][seq % Ue().size()];
-    return program_.whole("claims_blocks") != 0 && block.is_open && block.seq == seq;
+    return block.is_open && block.seq == seq;
   }
 
   std::span<const PuschPdu> ul_tti_request(Slot slot, fapi::Ues& ues) override {
@@ -124,16 +124,25 @@ class Mac final : public fapi::Site {
     ue(place) = {};
   }
 
-  void transmit(CarrierId carrier, Slot slot, std::span<const fapi::PdschPdu> pdus) override {
+  bool transmit(CarrierId carrier, Slot slot, std::span<const fapi::PdschPdu> pdus) override {
     const int own = static_cast<int>(carrier) - first_carrier_;
     const bool is_right = own >= 0 && own < network_.carriers_per_site && pdus.size() == 1 &&
                           is_downlink_of(carrier, slot, pdus[0]);
-    program_.note_or_fail("air", carrier, 0, is_right ? 1 : 0, slot);
+    const bool is_late = is_over_for_radio(slot);
+    program_.note_or_fail(is_late ? "too_late" : "air", carrier, 0, is_right ? 1 : 0, slot);
+    return !is_late;
   }
 
  private:
   static std::vector<std::uint8_t> payload(const Block& block) {
     return payload_of(block.salt, block.prbs, block.mcs);
+  }
+  /// By CLOCK_MONOTONIC, which runs on while a test has the host's other clocks stand.
+  bool is_over_for_radio(Slot slot) const {
+    const std::chrono::duration<double> now = std::chrono::steady_clock::now().time_since_epoch();
+    const double slot_s = program_.number("radio_slot_s");
+    return slot_s > 0 &&
+           now.count() >= program_.number("radio_epoch_s") + static_cast<double>(slot + 1) * slot_s;
   }
   Ue& ue(UserId place) { return ues_[place % ues_.size()]; }
   Block& block_of(const PuschPdu& pdu) { return ue(pdu.ue)[pdu.seq % Ue().size()]; }

@@ -72,7 +72,9 @@ class DroppingMac final : public fapi::Site {
     if (count_of(pdu.seq) != kFaded)
       std::ranges::copy(modulate_pusch(network_, slot, pdu, {}), samples.begin());
   }
-  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+  bool transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {
+    return false;
+  }
 
   std::size_t passed = 0;
   std::atomic<bool> has_ended = false;
@@ -154,11 +156,13 @@ class DrawnDownlink final : public fake::MemoryApplication, public fapi::Site {
   }
 
   bool maps_downlink() const override { return true; }
-  void transmit(CarrierId /*carrier*/, Slot slot, std::span<const fapi::PdschPdu> pdus) override {
+  bool transmit(CarrierId /*carrier*/, Slot slot, std::span<const fapi::PdschPdu> pdus) override {
     for (const fapi::PdschPdu& pdu : pdus)
       aired_.push_back({slot, *pdu.pdsch, {pdu.bits.begin(), pdu.bits.end()}});
     ++by_place.at(slot % by_place.size());
+    return true;
   }
+  bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return false; }
   std::span<const PuschPdu> ul_tti_request(Slot /*slot*/, fapi::Ues& /*ues*/) override { return {}; }
   void crc_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, TbCrcStatus /*status*/) override {}
   void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view /*reason*/) override {}
