@@ -107,6 +107,7 @@ class Uplink {
   Nanos phase_;
   SlotRing<OpenSlot> slots_;
   SlotTimer plans_;
+  std::optional<Slot> next_plan_;
   SlotTimer reports_;
   Slot oldest_ = 0;  ///< slots from here up to `newest_` may be open
   Slot newest_ = -1;

@@ -14,6 +14,24 @@ const NodeId kSite = NodeId::site(0);
 /// One transmission fails, and two pass.
 constexpr Air kWeak{.snr_db = 5};
 
+// W3500
+TEST(BusySite, ServesAPuschWhoseSlotHasNotBegunAndSaysWhyItMissedAnother) {
+  StagedDu du;
+  const auto answer_after_stall = [&](Nanos past_its_start) {
+    const PuschPdu pdu = du.grant();
+    const std::uint64_t handle = du.send(pdu);
+    du.stage.stall(kSite, du.cell().start_of(pdu.slot).count() + past_its_start);
+    return du.answer(handle);
+  };
+  EXPECT_EQ(answer_after_stall(-micros(400)).status, Status::kOk);
+  du.run_for(millis(20));
+  const std::int64_t skipped = du.stage.counter(kSite, Counter::plans_skipped);
+  const PuschResult missed = answer_after_stall(micros(100));
+  EXPECT_EQ(missed.status, Status::kMissed);
+  EXPECT_THAT(missed.reason, HasSubstr("sent no plan"));
+  EXPECT_GT(du.stage.counter(kSite, Counter::plans_skipped), skipped);
+}
+
 class Spacing : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Khz, Spacing, testing::Values(15, 30));
 

@@ -31,6 +31,8 @@ void Uplink::add(const std::shared_ptr<Transmission>& sent, Nanos now) {
   if (!tick) return;
   sent->earliest = slot_start(*tick - settings.plan_lead_slots);
   sent->due = settings.deadline_of(*tick) + Layout::kDelivery;
+  // It stands if nothing more is heard.
+  sent->result.reason = "the site was stalled, and sent no plan for its slot";
   if (*tick <= planned_ || open_.has_answered_after(pdu.cell, *tick))
     sent->settle(Status::kLate, "it came after its slot's plan had gone to the pool");
   if (!settings.carries(layout_.carrier_of(pdu.cell), Direction::kUplink, *tick))
@@ -108,6 +110,7 @@ std::optional<UserId> Uplink::find_room(int cell) {
 
 void Uplink::schedule(Slot tick, const std::shared_ptr<Transmission>& sent) {
   const PuschPdu& pdu = sent->result.pdu;
+  sent->result.reason.clear();
   const nr::PuschPdu whole = own_form(pdu);
   const Process process = process_of(pdu);
   if (const auto last = places_.find(process); last != places_.end()) {
