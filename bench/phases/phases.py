@@ -160,7 +160,8 @@ def print_totals(report: Line) -> None:
     print(
         f"{report['mode']}, {report['carriers']} carriers on {report['pool_cores']} cores:",
         f"{1e6 * report['pool_busy_s'] / carrier_slots:.1f} us a carrier-slot,",
-        f"{up['delivered_mbps'] / report['carriers']:.1f} Mbit/s each, {up['refused_prb_share']:.1%} refused,",
+        f"{up['delivered_mbps'] / report['carriers']:.1f} Mbit/s each,",
+        f"{up['refused_prb_share']:.1%} refused,",
         f"{up['on_time_share']:.2%} on time, {down['blank'] / max(down['slots_with_data'], 1):.2%} blank,",
         f"delivery p99 {up['delivery_us']['p99'] / 1000:.0f} ms, release p50 {up['release_us']['p50']:.0f}",
     )
