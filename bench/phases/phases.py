@@ -107,6 +107,7 @@ def print_phases(slots: list[list[Attempt]]) -> None:
 
 
 def print_the_last(slots: list[list[Attempt]], stalls: list[Line]) -> None:
+    """An attempt is `behind` if its server or its site was over 250 us behind its schedule meanwhile."""
     stalled = {
         (stall["node"], slot)
         for stall in stalls
@@ -123,7 +124,7 @@ def print_the_last(slots: list[list[Attempt]], stalls: list[Line]) -> None:
             counts["failed"] += one.has_failed
             counts["on the fullest server"] += one.server == load.most_common(1)[0][0]
             counts["decoded by the standby"] += one.is_hedged
-            counts["in a stall"] += any((n, at) in stalled for n in (one.server, one.site) for at in during)
+            counts["behind"] += any((n, at) in stalled for n in (one.server, one.site) for at in during)
         prbs = statistics.median(one.prbs for one, _ in chosen)
         sent = statistics.median(one.after["sent"] for one, _ in chosen)
         shares = ", ".join(f"{count / len(chosen):.0%} {name}" for name, count in counts.items())
