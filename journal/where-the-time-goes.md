@@ -68,4 +68,4 @@ In 85 to 96% of slots its server or its site was over 250 us behind its schedule
 
 **Wrong guesses.** That failed blocks, with their eight iterations, make the tail: they are rarer there than on average. That hedges do: they show only in the latest slots of an overloaded pool.
 
-**Not explained.** The typical attempt is copied at 600 us, and its verdict could be at the site by 680, but comes at 857.
+The typical attempt is copied at 600 us, and its verdict could be at the site by 680. It comes at 857 since ACKs wait for the rest of their site's, which saves packets and makes no slot later.
