@@ -15,6 +15,7 @@ SKIPPED = 77
 # Only against a hang. The longest test takes 50 s, and a slow and busy machine needs a few times that.
 LIMIT_S = 270
 INSIDE = "FAULTS_INSIDE"
+TIME_SCALE = "FAULTS_TIME_SCALE"
 
 
 def skip(reason: str) -> int:
@@ -50,6 +51,9 @@ def give_up(*_: object) -> None:
 
 def play(name: str) -> int:
     test, result = find(name), unittest.TestResult()
+    # The harness reads it as it is imported.
+    if (time_scale := getattr(test, "time_scale", None)) and TIME_SCALE not in os.environ:
+        os.execve(sys.executable, [sys.executable, *sys.argv], os.environ | {TIME_SCALE: str(time_scale)})
     signal.signal(signal.SIGALRM, give_up)
     signal.alarm(LIMIT_S)
     test.run(result)

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, stretched
 
 # A doubt pages after a second.
 PAGE_S = 1.1
@@ -124,6 +124,7 @@ class FalseAlarms(FaultTest):
         pool.site.turn(faded=0)
         self.expect_clean_ends(pool)
 
+    @stretched(20)
     def test_servers_restart_in_turn_with_many_blocks_of_an_absent_site(self) -> None:
         pool = self.serving(Pool(settings={"carrier.users": 12}))
         pool.kill(pool.upper)

@@ -1,6 +1,6 @@
 """What one UE or site cannot get rid of does not get the others refused (P20, P21)."""
 
-from harness import FaultTest, Node, Pool
+from harness import FaultTest, Node, Pool, stretched
 
 # No server fails here. By default one whose only partner waits 2 ms for a CPU refuses blocks, and rightly.
 PATIENT = {"pool.silence_us": 10_000}
@@ -13,6 +13,7 @@ def is_hardly_refused(site: Node, first_place: int, since: int) -> bool:
 
 
 class SharedMemoryLimits(FaultTest):
+    @stretched(30)
     def test_faded_ues_leave_room_for_the_others(self) -> None:
         settings = {"carrier.prbs": 273, "carrier.users": 8, "radio.kept_mb": 2}
         pool = self.use(Pool(servers=2, settings={**PATIENT, **settings}))
@@ -23,6 +24,7 @@ class SharedMemoryLimits(FaultTest):
         since = pool.site.count("pass", "fail", "refused")
         pool.expect("the healthy UEs are served", lambda: is_hardly_refused(pool.site, 4, since))
 
+    @stretched(30)
     def test_dead_sites_backlog_leaves_room_for_the_others(self) -> None:
         pool = self.use(Pool(servers=2, sites=2, settings={**PATIENT, "pool.held_mb": 0.1}))
         heavy, light = pool.sites

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, stretched
 
 BEHIND_S = 0.15
 SLEW = 1 / 12  # chrony's default limit
@@ -63,9 +63,11 @@ class SlewedClock(FaultTest):
         self.assertGreater(odd.count("pass", since=since), pool.site.count("pass", since=since) / 2)
         self.expect_true_time(pool)
 
+    @stretched(30)
     def test_site_is_served_while_it_slews_back_to_the_true_time(self) -> None:
         self.is_served_while_it_slews(BEHIND_S, -BEHIND_S)
 
+    @stretched(30)
     def test_site_slews_away_from_the_true_time(self) -> None:
         self.is_served_while_it_slews(0, BEHIND_S)
 
@@ -77,6 +79,7 @@ class SlewedClock(FaultTest):
         pool.expect("it is right", lambda: abs(pool.site.metric("clock_correction_seconds")) < 0.001)
         self.expect_true_time(pool)
 
+    @stretched(30)
     def test_all_hosts_slew_together_with_the_office_a_little_out(self) -> None:
         pool = self.use(Pool())
         out_s = {node: 0.0 if node is pool.site else 0.003 for node in pool.nodes}
@@ -114,8 +117,10 @@ class SlewedClock(FaultTest):
         self.assertGreater(odd.count("pass", since=since), pool.site.count("pass", since=since) * 3 / 4)
         pool.judge()
 
+    @stretched(30)
     def test_site_whose_host_is_ahead_leaves_a_wrong_raw_clock(self) -> None:
         self.is_served_though_the_raw_clock_is_out(BEHIND_S)
 
+    @stretched(30)
     def test_site_whose_host_is_behind_leaves_a_wrong_raw_clock(self) -> None:
         self.is_served_though_the_raw_clock_is_out(-BEHIND_S)

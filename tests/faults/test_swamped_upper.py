@@ -1,17 +1,20 @@
 """A surge at one site takes little from the others, also where their upper node is what it overloads."""
 
-from harness import FaultTest, Pool, now
+from harness import FaultTest, Pool, now, stretched
 from harness.system import TIME_SCALE
 
 
 class SwampedUpper(FaultTest):
+    @stretched(40)
     def test_uplink_surge_leaves_another_sites_downlink_on_the_air(self) -> None:
         # Four blocks a slot then take twice the node's time.
         self.assert_the_downlink_stays(block_us=250)
 
+    @stretched(40)
     def test_application_that_takes_slots_for_each_block_leaves_the_downlink_on_the_air(self) -> None:
         self.assert_the_downlink_stays(block_us=5000)
 
+    @stretched(40)
     def test_application_that_takes_a_millisecond_for_each_block_leaves_the_downlink_on_the_air(self) -> None:
         self.assert_the_downlink_stays(block_us=1000)
 

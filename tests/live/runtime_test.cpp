@@ -383,7 +383,8 @@ TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
   std::atomic<Nanos> silence = kNever;
   script.on_datagram = [&](const node::Datagram&, Nanos now) {
     heard = now;
-    sleep_for(millis(5));
+    // So long that a fiftieth of it outlasts a host's stall.
+    sleep_for(millis(2500));
   };
   script.on_time = [&](Nanos now) {
     if (heard != kNever && silence == kNever) silence = now - heard;
@@ -393,7 +394,7 @@ TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
   const test::Running running(runtime, timebase);
   send(kServer, 1);
   ASSERT_TRUE(eventually([&] { return silence != kNever; }));
-  EXPECT_LT(silence, micros(100));
+  EXPECT_LT(silence, millis(50));
 }
 
 TEST_F(RuntimeTest, WhereArrivalsAreDatedByPollingASlowServerIsToldHowUnsureTheyAre) {

@@ -15,8 +15,8 @@ endfunction()
 # The same for one that may run on the real clock.
 function(installed_live_test name)
   installed_test(${name} ${ARGN})
-  # Some take nearly two minutes, so they start first.
-  set_tests_properties(${name} PROPERTIES LABELS "package;live" RUN_SERIAL ON COST 900)
+  # Some take three minutes, so they start first.
+  set_tests_properties(${name} PROPERTIES LABELS "package;live" RUN_SERIAL ON COST 900 TIMEOUT 600)
 endfunction()
 
 installed_test(package.commands commands.sh)

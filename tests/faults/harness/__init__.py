@@ -1,6 +1,6 @@
 """The harness for fault tests on real processes. See README.md."""
 
-from .case import FaultTest, open_bug
+from .case import FaultTest, open_bug, stretched
 from .host import Host
 from .judge import Ledger
 from .node import Node
@@ -29,4 +29,5 @@ __all__ = [
     "open_bug",
     "ranpool",
     "run",
+    "stretched",
 ]

@@ -1,4 +1,4 @@
-"""What a fault test derives from, and the mark of an open bug."""
+"""What a fault test derives from, and its marks."""
 
 import os
 import shutil
@@ -13,6 +13,7 @@ from .system import ROOT, run
 OPEN_BUG_PATIENCE_S = 8
 LOG_LINES = 25
 MARKS: dict[str, tuple[str, ...]] = {}
+STRETCHES: dict[str, int] = {}
 
 
 class FaultTest(unittest.TestCase):
@@ -21,6 +22,10 @@ class FaultTest(unittest.TestCase):
     @property
     def open_bugs(self) -> tuple[str, ...]:
         return () if os.environ.get("FAULTS_STRICT") else MARKS.get(self._testMethodName, ())
+
+    @property
+    def time_scale(self) -> int | None:
+        return STRETCHES.get(self._testMethodName)
 
     def setUp(self) -> None:
         if "FAULTS_INSIDE" not in os.environ:
@@ -65,6 +70,16 @@ def open_bug(*bugs: str) -> Callable[[Callable[[Test], None]], Callable[[Test], 
 
     def mark(method: Callable[[Test], None]) -> Callable[[Test], None]:
         MARKS[method.__name__] = bugs
+        return method
+
+    return mark
+
+
+def stretched(time_scale: int) -> Callable[[Callable[[Test], None]], Callable[[Test], None]]:
+    """For a test that counts what is on time. At the usual stretch, a wait of 2 ms for a CPU is a silence."""
+
+    def mark(method: Callable[[Test], None]) -> Callable[[Test], None]:
+        STRETCHES[method.__name__] = time_scale
         return method
 
     return mark

@@ -178,11 +178,11 @@ TEST_F(RunTest, ADrainedServerIsStoppedAndReturns) {
 }
 
 TEST_F(RunTest, DamagedAndMisroutedDatagramsAreCountedAndDropped) {
-  // Stretched further, since a slot that the loss makes late is the rig's if a stall of 250 us falls in it.
+  // A slot that the loss makes late is the rig's if a stall of 250 us falls in it, so that is made 0.2 s.
   EXPECT_EQ(
       status_of(play_on_time("duration_s: 0.1, events: [{at_s: 0.01, do: impair, links: all, loss: 0.01, "
                              "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]",
-                             2 * test::kOnTimeScale)),
+                             800)),
       0);
   expect_safe();
   EXPECT_GT(read_run_facts(out).counter(Counter::rejected_datagrams), 10);
