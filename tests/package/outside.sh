@@ -15,9 +15,10 @@ expect 2 'there is no file' ranpool run outside --out no --set traffic.file=miss
 expect 2 'numbered 0 to 191' ranpool run outside --out no --set traffic.file=sent --set traffic.file_user=192
 
 # While the file is on its way a server, the sender's site and the receiver (twice) all crash. The folder's
-# path is longer than a socket's address can be. Time is stretched, so that the run outlasts the receivers' syncs.
+# path is longer than a socket's address can be. Time is stretched, so that the run outlasts the receivers' syncs,
+# and a stall of the host makes no slot late.
 pool=$(printf 'pool%.0s' {1..30})
-ranpool run outside --out "$pool" --outside upper-0 --set traffic.file=sent --set duration_s=0.6 --set time_scale=40 \
+ranpool run outside --out "$pool" --outside upper-0 --set traffic.file=sent --set duration_s=0.6 --set time_scale=200 \
   --set 'events.1={at_s: 0.06, do: kill, node: site-0, for_s: 0.02}' >summary &
 run=$!
 expect 137 'starting at byte 0' $receive "$pool" received 20000

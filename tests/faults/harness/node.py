@@ -233,4 +233,7 @@ class Node:
         return dict(sums)
 
     def metric(self, name: str) -> float:
-        return self.metrics()[name]
+        """Also raises OSError while the page lacks it, since a node that starts adds its parts in turn."""
+        if name not in (metrics := self.metrics()):
+            raise ConnectionError(f"{self} has no metric {name}")
+        return metrics[name]

@@ -17,6 +17,7 @@ from .judge import Ledger, shared_calls, synced_and_later_calls
 from .network import OPERATOR, Network
 from .node import Node
 from .records import count_of, generation_of
+from .running_time import RunningTime
 from .store import Etcd
 from .system import PROGRAM, ROOT, TIME_SCALE, HarnessError, Ran, Word, now, ranpool, run
 
@@ -342,13 +343,16 @@ class Pool:
 
     def _holds_within(self, wall_s: float, condition: Condition) -> bool:
         end = time.monotonic() + wall_s
+        return self._holds_before(lambda: time.monotonic() > end, condition)
+
+    def _holds_before(self, is_over: Callable[[], bool], condition: Condition) -> bool:
         while True:
             for node in self.nodes:
                 if node.status is not None and not node.may_exit:
                     raise AssertionError(f"{node} ended by itself, with status {node.status}")
             for first in self._first_starts:
                 first.persist()
-            is_last_try = time.monotonic() > end
+            is_last_try = is_over()
             try:
                 if condition():
                     return True
@@ -369,8 +373,9 @@ class Pool:
             raise AssertionError(f"not within {self.promise_patience_s} s: {what}")
 
     def allow(self, air_s: float, condition: Condition = lambda: False) -> bool:
-        """Gives something this long to happen. A right pool must pass whether it does or not."""
-        return self._holds_within(air_s * TIME_SCALE, condition)
+        """Lets the nodes run this long, for something to happen. A right pool passes if it does or not."""
+        running = RunningTime(node.process.pid for node in self.nodes if node.process)
+        return self._holds_before(partial(running.has_passed, air_s * TIME_SCALE), condition)
 
     def _has_acks(self, acks: int, sites: Iterable[Node]) -> Condition:
         since, waiting = now(), list(sites) or [site for site in self.sites if site.is_running]
