@@ -13,3 +13,5 @@
 **Test.** `ru.ManyUsers.BlocksThatAreCutFromAPlanWaitForTheirMarksWhileTheServersMemoryIsFull`.
 
 **Cost.** As the manual says, the older blocks that such a MAC keeps passing over are then given up too, unless it claims them with `will_resend`. None of them had an ACK.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

@@ -11,3 +11,5 @@
 **Fix.** A MAC gives its credit to retransmissions first. So a request that starts a new block counts against each block that would have fitted. It also counts against the oldest that anything waits for, which needs no credit. Forgotten blocks that are all wider than the credit go one after another, 200 requests apart.
 
 **Test.** `fapi.OwnMac.AForgottenBlockIsGivenUpWhileABusySitesCreditIsShort`.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

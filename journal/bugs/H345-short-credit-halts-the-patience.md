@@ -15,3 +15,5 @@ The replay showed a smaller fault. The 200 requests counted from a refusal, whic
 **Tests.** `fapi.OwnMac.AShortCreditThatGoesToBlocksWhichCannotGoKeepsNoDroppedBlock` and `ThePatienceCountsFromWhenTheMacHeardTheNack`.
 
 **Cost.** A MAC that spends a short credit on such blocks for 200 requests has the older ones given up, unless it claims them with `will_resend`. None of them had an ACK.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

@@ -13,3 +13,5 @@
 **Test.** `fapi.DroppedAtARestart.*`.
 
 **Cost.** L84 remains at an upgrade for a block that was never sent. Such a block, dropped at a restart while a wider one was open, waits until there is room for that width.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

@@ -13,3 +13,5 @@
 **Test.** `fapi.DroppedAtARestart.IsGivenUpIfItsCarrierIsNowTooNarrowForIt` and `cell.Crash.BlocksThatANarrowedCarrierCannotTakeAreGivenUp`.
 
 **Cost.** None.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

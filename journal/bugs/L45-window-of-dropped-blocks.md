@@ -15,3 +15,5 @@
 **Cost.** A dropped block that holds nothing up keeps its samples until its UE sends again. A MAC that leaves a full window alone for 200 requests, and means to resend it, must override `will_resend`.
 
 **Tried.** Counting any later block that had ever been refused. That gave up the blocks of a MAC that rests after refusals.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

@@ -13,3 +13,5 @@
 **Test.** `fapi.OwnMac.ABlockIsNotGivenUpWhileItsUeResendsAnOlderOne` and `NoBlockIsGivenUpWhileThePoolServesNobody`.
 
 **Cost.** A silent MAC's blocks are given up later in an overload. A MAC that passes a block over for 200 requests of a working pool must still override `will_resend`.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

@@ -14,3 +14,5 @@
 
 **Cost.** A MAC that drops a block in silence waits until its UE has resent nothing for 200 requests, which a full window brings about at the latest.
 If the site's or the servers' memory is full while all is safe, and a MAC insists for 200 requests on a block that cannot go before an older one, `will_resend` is still asked about that one. Neither could ever go otherwise.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

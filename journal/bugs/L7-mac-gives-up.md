@@ -13,3 +13,5 @@
 **Test.** `fapi.OwnMac.AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaimsIt`, `faults.mac_gives_blocks_up`.
 
 **Cost.** A silent MAC's UE waits 100 ms at each such block. A MAC that comes back to a block later than that must override `will_resend`, or gets `error_indication`.
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.

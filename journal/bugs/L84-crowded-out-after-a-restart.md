@@ -15,3 +15,5 @@
 **Cost.** A MAC that drops such a block in silence waits longer for it to be given up, if other UEs' retransmissions often leave less room than that.
 
 **Since.** A change of size across a restart is refused ([L88](L88-block-resized-across-a-restart.md)).
+
+**Later.** The site now [asks its MAC](../asking-the-mac.md), and keeps no such count. `fapi.While/LeftOut.*` has replaced the tests of the count.
