@@ -25,10 +25,12 @@ DiskWatch::DiskWatch(const protocol::Timing& timing)
 
 void DiskWatch::on_synced(Nanos now, Nanos took) {
   synced_ = now;
+  allowance_.on_write(now, took > longest_sync_);
   usual_sync_ += (std::min(took, kWorstSample * longest_sync_) - usual_sync_) / kWritesAveraged;
 }
 
 void DiskWatch::look(Nanos now, Sight sight) {
+  allowance_.refill(now);
   const bool lags =
       sight.is_faulty || usual_sync_ > longest_sync_ || !is_in_time(now, std::min(sight.oldest, now));
   // A stall of this server, or a step of its clock, says nothing of the disk.

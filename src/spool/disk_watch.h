@@ -3,10 +3,11 @@
 #include <atomic>
 
 #include "protocol/timing.h"
+#include "spool/disk_allowance.h"
 
 namespace ranpool::spool {
 
-/// Judges a disk that ACKs wait for (journal/ack-after-disk.md). Only `lags` and `is_sick` need no lock.
+/// Judges a disk that ACKs wait for (journal/ack-after-disk.md). Only `admits` and `is_sick` need no lock.
 class DiskWatch {
  public:
   explicit DiskWatch(const protocol::Timing& timing);
@@ -23,12 +24,16 @@ class DiskWatch {
   /// Whether a write that began then can still lead to an ACK.
   bool is_in_time(Nanos now, Nanos began) const { return now <= began + longest_wait_; }
 
-  /// A block that is admitted now would likely miss its deadline.
-  bool lags() const { return lags_.load(std::memory_order_relaxed); }
+  /// Whether blocks of these bytes would be synced in time. If so, they are booked. `waited` is as in
+  /// PlanEntry.
+  bool admits(std::int64_t bytes, int waited) { return !lags() && allowance_.take(bytes, waited); }
   /// It has lagged so much of late that sites should use other servers. So it is until it has first kept up.
   bool is_sick() const { return is_sick_.load(std::memory_order_relaxed); }
 
  private:
+  bool lags() const { return lags_.load(std::memory_order_relaxed); }
+
+  DiskAllowance allowance_;
   const Nanos longest_sync_;
   const Nanos longest_wait_;
   Nanos usual_sync_;

@@ -39,7 +39,7 @@ class HostSpool {
   Progress step(Nanos now, std::size_t held_bytes);
 
   // These are for where ACKs wait for the disk. A server without one lags for ever.
-  const DiskWatch& watch() const { return watch_; }
+  DiskWatch& watch() { return watch_; }
   bool is_synced(const Entry& entry);
 
  private:

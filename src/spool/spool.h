@@ -31,7 +31,7 @@ class Spool {
   Nanos on_time(std::size_t held_bytes);
 
   // These are for AckAfter::kDisk.
-  const DiskWatch& watch() const { return host_.watch(); }
+  DiskWatch& watch() { return host_.watch(); }
   bool is_synced(const Entry& entry) { return host_.is_synced(entry); }
   /// As of the latest `on_time`.
   const HostSpool::Progress& progress() const { return progress_; }

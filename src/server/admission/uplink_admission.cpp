@@ -53,6 +53,17 @@ std::int64_t claim_to_port(const UplinkSlot& slot) {
   return (waited + 1) << 24 | static_cast<std::int64_t>(mix(slot.slot, slot.site->index) >> 40);
 }
 
+// A standby takes or refuses a plan whole.
+bool fits_disk(const UplinkSlot& slot, Store& store) {
+  std::int64_t bytes = 0;
+  int waited = 0;
+  for (const Attempt& attempt : slot.attempts) {
+    bytes += attempt.pusch.pdu.tb_size;
+    waited = std::max<int>(waited, attempt.entry.waited);
+  }
+  return slot.attempts.empty() || store.disk_admits(bytes, waited);
+}
+
 }  // namespace
 
 UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store)
@@ -107,7 +118,7 @@ void UplinkAdmission::on_plan(UplinkSlot& slot) {
     return request(slot, true);
   policy_.on_partners_plan(slot.slot);
   // The owner knows nothing of this disk.
-  if (store_.disk_lags() && !slot.attempts.empty()) return bar(slot, Cause::kDisk);
+  if (parts_.context.settings.acks_after_disk() && !fits_disk(slot, store_)) return bar(slot, Cause::kDisk);
   if (!admission.told) expect(slot, admission.asked, false);
 }
 
@@ -155,7 +166,7 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
       refuse(slot, attempt, !has_warrant ? Cause::kWarrant : is_alone ? Cause::kAlone : Cause::kMemory);
       continue;
     }
-    if (store_.disk_lags()) {
+    if (!store_.disk_admits(attempt.pusch.pdu.tb_size, attempt.entry.waited)) {
       refuse(slot, attempt, Cause::kDisk);
       continue;
     }

@@ -31,7 +31,7 @@ class DiskGate {
   DiskGate(protocol::Context& context, spool::Spool& spool, HeldBlocks& blocks, Say say);
 
   bool is_on() const { return is_on_; }
-  bool lags() const { return is_on_ && spool_.watch().lags(); }
+  bool admits(std::int64_t bytes, int waited) { return !is_on_ || spool_.watch().admits(bytes, waited); }
   /// Whether this server may vouch for the block now.
   bool is_open(const HeldBlock& block) { return !is_on_ || spool_.is_synced(block); }
   /// Says the word now or later. It is dropped if the block is freed first.

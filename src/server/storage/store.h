@@ -29,8 +29,8 @@ class Store {
     const HeldBlock* block = blocks_.find(id);
     return block != nullptr && gate_.is_open(*block);
   }
-  /// ACKs wait for its disk, and would be late.
-  bool disk_lags() const { return gate_.lags(); }
+  /// As DiskWatch::admits, if ACKs wait for the disk.
+  bool disk_admits(std::int64_t bytes, int waited) { return gate_.admits(bytes, waited); }
   HeldBlock* find(const protocol::CopyId& id) { return blocks_.find(id); }
   const HeldBlocks& blocks() const { return blocks_; }
   /// Its disk may have more blocks than it holds.
