@@ -28,6 +28,8 @@ void end_with_probe(Scenario& scenario);
 
 /// Often no spool, since one can hide the loss of a block's last copy; otherwise often a bad disk.
 void draw_spool(Scenario& scenario, Dice& dice);
+/// Makes the ACKs of a finished schedule wait for the disks, which are then fast enough for that.
+void draw_acks_after_disk(Scenario& scenario, Dice& dice);
 /// Adds an outage of the upper layers, and in it a power cut of every server, after all other faults.
 void draw_power_cut(Scenario& scenario, Dice& dice);
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/timing.h"
 #include "rig/search/draw.h"
 
 namespace ranpool::rig::search {
@@ -33,6 +34,16 @@ void draw_spool(Scenario& scenario, Dice& dice) {
   spool.bytes = dice.chance(0.6) ? 0 : dice.pick({kMegabyte / 4, kMegabyte, spool.bytes});
   spool.after = millis(dice.pick({0, 5, 20}));
   scenario.disk = {millis(dice.pick({0, 0, 5, 100})), dice.pick({0.0, 0.0, 0.3})};
+}
+
+void draw_acks_after_disk(Scenario& scenario, Dice& dice) {
+  protocol::Settings& settings = scenario.settings;
+  settings.ack_after = protocol::AckAfter::kDisk;
+  settings.spool.bytes =
+      std::max(2 * settings.held_bytes, dice.pick({kMegabyte, 16 * kMegabyte})) / kMegabyte * kMegabyte +
+      kMegabyte;
+  const Nanos sync = protocol::Timing(settings).longest_sync / dice.pick({2, 4, 10});
+  scenario.disk = {.sync = micros(std::max<Nanos>(sync / micros(1), 1)), .megabytes_per_s = 5000};
 }
 
 void draw_power_cut(Scenario& scenario, Dice& dice) {

@@ -115,6 +115,14 @@ bool crashes_overlap(const Played& played) {
   return false;
 }
 
+bool disks_keep_every_ack(const Played& played) {
+  return played.scenario.settings.acks_after_disk() &&
+         std::ranges::none_of(played.scenario.events, [](const Event& event) {
+           return event.force ||
+                  (is_server_crash(event) && (event.state == Event::State::kOld || event.end == kNever));
+         });
+}
+
 bool is_sure_of_its_copies(const Played& played) {
   Nanos first_death = std::min(first_site_removal(played), played.scenario.duration);
   for (const Event& event : played.scenario.events) {

@@ -14,6 +14,9 @@ struct Played {
 
 /// Whether a server may have died before the pool could repair another's death.
 bool crashes_overlap(const Played& played);
+/// Whether ACKs waited for the disks, and none of those was put back or given up. No crashes may lose a block
+/// then.
+bool disks_keep_every_ack(const Played& played);
 /// Whether the pool can know that nothing was lost: it had some peace before any site went, and the servers
 /// that stopped from then on, or were added unheard while a site could still come to use them, are of one
 /// failure domain at most.

@@ -12,6 +12,8 @@ namespace ranpool::rig::search {
 namespace {
 
 constexpr std::uint64_t kCarriersLabel = 0x6D69786564;
+constexpr std::uint64_t kDiskLabel = 0x6469736B;
+constexpr double kDiskShare = 0.1;
 
 Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   Dice dice(seed);
@@ -40,17 +42,25 @@ void merge(Result& into, Result from) {
 }  // namespace
 
 Scenario schedule(std::uint64_t seed, const Options& options) {
-  Scenario scenario = draw(seed, options.families.at(seed % options.families.size()), options.power_cuts);
-  if (Dice dice(mix(seed, kCarriersLabel)); dice.chance(options.mixed_share)) {
-    Scenario mixed = scenario;
-    draw_carriers(mixed, dice);
+  const Family family = options.families.at(seed % options.families.size());
+  Scenario scenario = draw(seed, family, options.power_cuts);
+  const auto vary = [&](std::uint64_t label, double share, void (*change)(Scenario&, Dice&)) {
+    Dice dice(mix(seed, label));
+    if (!dice.chance(share)) return;
+    Scenario varied = scenario;
+    change(varied, dice);
     try {
-      return parse_scenario(to_yaml(mixed), options.overrides);
+      parse_scenario(to_yaml(varied), options.overrides);
+      scenario = std::move(varied);
     } catch (const InputError&) {
-      // An override such as carrier.prbs is for carriers that are alike.
+      // An override such as carrier.prbs is for carriers that are alike, and spool.mb=off for ACKs from
+      // memory.
       if (options.overrides.empty()) throw;
     }
-  }
+  };
+  vary(kCarriersLabel, options.mixed_share, draw_carriers);
+  // A surge is drawn without regard to what a disk can take.
+  if (family != Family::kSurges) vary(kDiskLabel, kDiskShare, draw_acks_after_disk);
   return parse_scenario(to_yaml(scenario), options.overrides);
 }
 

@@ -86,7 +86,9 @@ std::string first_of(const Json& violations) { return violations.at("first").at(
 /// Empty if nothing broke but what no pool could help, and what comes of a user that is stuck.
 std::string breach(const Played& played, const RunFacts& facts, const Json& json) {
   const std::uint64_t beyond_help =
-      crashes_overlap(played) ? json.at("loss").at("named_with_every_copy_gone").get<std::uint64_t>() : 0;
+      crashes_overlap(played) && !disks_keep_every_ack(played)
+          ? json.at("loss").at("named_with_every_copy_gone").get<std::uint64_t>()
+          : 0;
   const std::uint64_t waiting = json.at("stuck_users").at("acked_blocks_waiting");
   std::vector<std::string> broken;
   for (const auto& [name, violations] : json.at("violations").items()) {
