@@ -10,8 +10,10 @@ std::unique_ptr<node::Node> Role::make_node(NodeId node, node::Host& host, Mutab
 
 std::optional<live::FileDisk::Options> Role::disk(const live::AddressBook& book) const {
   if (options.node.kind() != NodeKind::kServer) return std::nullopt;
-  return live::FileDisk::Options{
-      .folder = spool_folder(options), .epoch = book.epoch, .is_written = has_spool(options, deployment)};
+  return live::FileDisk::Options{.folder = spool_folder(options),
+                                 .epoch = book.epoch,
+                                 .is_written = has_spool(options, deployment),
+                                 .recycles_files = deployment.settings.acks_after_disk()};
 }
 
 }  // namespace ranpool::daemon

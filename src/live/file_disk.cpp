@@ -216,13 +216,16 @@ bool FileDisk::look_for_files() {
 }
 
 bool FileDisk::reuse(const Order& order) {
-  struct statvfs room {};
-  if (!options_.reuses_files || order.bytes.empty() || statvfs(options_.folder.c_str(), &room) != 0)
+  const auto is_full = [&] {
+    struct statvfs room {};
+    return statvfs(options_.folder.c_str(), &room) == 0 &&
+           (room.f_bavail * room.f_frsize < order.bytes.size() || (room.f_files > 0 && room.f_favail == 0));
+  };
+  if (order.bytes.empty() ||
+      !(options_.recycles_files ? order.offset == 0 : options_.reuses_files && is_full()))
     return false;
-  const bool is_full =
-      room.f_bavail * room.f_frsize < order.bytes.size() || (room.f_files > 0 && room.f_favail == 0);
   const auto known = known_.find(*order.remove);
-  if (!is_full || known == known_.end() || known->second.identity != identity_of(*order.remove)) return false;
+  if (known == known_.end() || known->second.identity != identity_of(*order.remove)) return false;
   const fs::path from = path_of(options_.folder, *order.remove);
   const fs::path to = path_of(options_.folder, order.file);
   if (fs::hard_link_count(from) > 1 || (fs::exists(to) && fs::file_size(to) >= fs::file_size(from)))
@@ -256,9 +259,12 @@ bool FileDisk::prepare_file(const Order& order) {
   const auto known = known_.find(order.file);
   const std::optional<Identity> identity = identity_of(order.file);
   const bool is_known = known != known_.end();
+  const auto is_as_left = [&](std::size_t size) {
+    return options_.recycles_files ? size >= order.offset : size == order.offset;
+  };
   // Somebody has deleted, cut or replaced it, so what its writer does not write again is gone.
   if ((is_known && known->second.identity != identity) ||
-      (order.offset > 0 ? fs::file_size(path) != order.offset
+      (order.offset > 0 ? !is_as_left(fs::file_size(path))
                         : is_known && identity && fs::file_size(path) < known->second.size)) {
     if (order.offset == 0) known->second = {identity};
     is_folder_synced_ = false;

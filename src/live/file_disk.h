@@ -31,6 +31,8 @@ class FileDisk final : public node::Disk {
     /// On a full disk, an order's file takes the room of the one that it removes. It then has that one's
     /// bytes until it is written, so its reader must not go by its number.
     bool reuses_files = false;
+    /// The same on any disk, if the order begins its file. Its writer must mark where its own bytes end.
+    bool recycles_files = false;
   };
 
   /// Freeing a whole file's pages takes milliseconds, of a CPU that this thread may share with one that

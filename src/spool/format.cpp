@@ -8,6 +8,7 @@ namespace ranpool::spool {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'R', 'P', 'S', 'P', 'O', 'O', 'L', '\n'};
+constexpr std::array<std::uint8_t, 8> kEnd = {'R', 'P', 'S', 'P', 'E', 'N', 'D', '\n'};
 constexpr std::uint8_t kRecordTag = 'B';
 constexpr std::size_t kChecksumBytes = 8;
 /// All versions begin alike, so that another version is never taken for damage.
@@ -80,6 +81,12 @@ Bytes Format::pad(std::uint8_t* write, std::size_t size) {
   return {write, padded(size)};
 }
 
+Bytes Format::pad_and_end(std::uint8_t* write, std::size_t size) {
+  const std::size_t end = pad(write, size).size();
+  std::ranges::copy(kEnd, write + end);
+  return pad(write, end + kEnd.size());
+}
+
 Reading Format::read(Bytes file, const Visit& visit) const {
   const Format first(owner_, 1);
   return starts_with(file, Bytes(first.header_).first(kPreambleBytes))
@@ -95,7 +102,7 @@ Reading Format::read_as(Bytes file, const Visit& visit) const {
     const bool our_epoch = starts_with(file, Bytes(header_).first(kPreambleBytes + sizeof Owner::epoch));
     return our_version && !our_epoch ? Reading::kOtherPool : Reading::kForeign;
   }
-  while (!file.empty()) {
+  while (!file.empty() && !starts_with(file, kEnd)) {
     std::size_t size = 1;
     if (starts_with(file, header_)) {
       size = kHeaderBytes;

@@ -11,6 +11,10 @@
 ///
 ///     header: "RPSPOOL\n", version (4), checksum of those two (8), Owner, checksum of all that (8)
 ///     record: 'B', Record, the block's bytes, checksum of all that, seeded with the header's (8)
+///     end:    "RPSPEND\n" and zeros, as one page
+///
+/// A file that takes the place of an old one has that one's bytes after its own. So each of its writes is
+/// followed by an end, which the next overwrites.
 ///
 /// A copy's bytes never change, so a whole record is true wherever and however late it is
 /// found.
@@ -60,6 +64,8 @@ class Format {
   std::size_t begin(std::uint8_t* write) const;
   /// Completes a write.
   static Bytes pad(std::uint8_t* write, std::size_t size);
+  /// The same, with an end. There must be a page more of room.
+  static Bytes pad_and_end(std::uint8_t* write, std::size_t size);
 
   /// Visits the records in order. A file of version 1 is read too.
   Reading read(Bytes file, const Visit& visit) const;

@@ -91,7 +91,7 @@ bool Log::gather(Queue& from, Queue& to, std::size_t limit) {
     Entry& entry = from.front();
     const std::size_t most = Format::padded(std::max(write.size, Format::kHeaderBytes) +
                                             Format::kRecordOverheadBytes + entry.bytes.size());
-    if (write.size >= file_bytes_ || most > kLargestWrite ||
+    if (write.size >= file_bytes_ || most + (watch_ == nullptr ? 0 : kPageBytes) > kLargestWrite ||
         bytes_ + Format::padded(writing_->size) + most > limit) {
       break;
     }
@@ -124,7 +124,7 @@ bool Log::step(Queue& due, std::size_t held_bytes) {
   if (!more && may_move && (may_have_lost_ || (is_wasteful && files_.size() > 1))) {
     more = gather(files_.front().blocks, gathering_->moved, limit_);
   }
-  if (!busy_) order();
+  if (!busy_) order(!is_wasteful && !may_have_lost_ && !is_full());
   if (watch_ != nullptr) tell_watch(due);
   return more;
 }
@@ -160,7 +160,9 @@ void Log::conclude(bool synced) {
   retry_interval_ = 0;
   ++synced_writes_;
   context_.count(Counter::spool_writes);
-  context_.count(Counter::spool_written_bytes, static_cast<std::int64_t>(Format::padded(writing_->size)));
+  context_.count(
+      Counter::spool_written_bytes,
+      static_cast<std::int64_t>(Format::padded(writing_->size) + (file.is_recycled ? kPageBytes : 0)));
   context_.count(Counter::spool_write_ns, context_.now - began_);
   if (watch_ != nullptr) {
     watch_->on_synced(context_.now, context_.now - began_);
@@ -174,10 +176,13 @@ void Log::conclude(bool synced) {
   writing_->oldest = kNever;
 }
 
-std::optional<Disk::FileNumber> Log::drop_a_file() {
+std::optional<Disk::FileNumber> Log::drop_a_file(bool keeps_spare) {
   auto first = files_.begin();
   if (!gathering_->moved.empty() || !writing_->moved.empty()) ++first;
-  const auto file = std::find_if(first, files_.end(), [](const File& one) { return one.blocks.empty(); });
+  const auto is_empty = [](const File& one) { return one.blocks.empty(); };
+  auto file = std::find_if(first, files_.end(), is_empty);
+  if (keeps_spare && file != files_.end() && file->size >= file_bytes_)
+    file = std::find_if(file + 1, files_.end(), is_empty);
   if (file == files_.end()) return std::nullopt;
   if (file + 1 == files_.end()) {
     if (last_is_open_ && (watch_ != nullptr || context_.now < next_write_ + kKeepOpen)) return std::nullopt;
@@ -189,9 +194,7 @@ std::optional<Disk::FileNumber> Log::drop_a_file() {
   return number;
 }
 
-void Log::order() {
-  Disk::Order order;
-  order.remove = drop_a_file();
+void Log::order(bool has_room_for_spare) {
   for (Write* write : {writing_, gathering_}) {
     if (write->is_wanted()) continue;
     write->size = 0;
@@ -205,11 +208,18 @@ void Log::order() {
     writing_->size = format_.begin(writing_->buffer);
   }
   busy_writing_ = may_write && writing_->is_wanted();
+  // A sync of a file that grows must write its size and its extents too, and one that is overwritten need
+  // not.
+  const bool recycles = watch_ != nullptr;
+  Disk::Order order;
+  order.remove = drop_a_file(recycles && has_room_for_spare && (last_is_open_ || !busy_writing_));
   if (busy_writing_) {
-    if (!std::exchange(last_is_open_, true)) files_.push_back({next_number_++, 0, {}});
+    if (!std::exchange(last_is_open_, true))
+      files_.push_back({next_number_++, 0, {}, recycles && order.remove});
     order.file = files_.back().number;
     order.offset = files_.back().size;
-    order.bytes = Format::pad(writing_->buffer, writing_->size);
+    order.bytes =
+        (files_.back().is_recycled ? Format::pad_and_end : Format::pad)(writing_->buffer, writing_->size);
     next_write_ = context_.now + (watch_ == nullptr ? kWriteInterval : 0);
   }
   busy_ = busy_writing_ || order.remove;

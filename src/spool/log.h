@@ -15,7 +15,7 @@ class Log {
   using Keep = std::function<Entry*(const protocol::Copy&, Bytes)>;
 
   /// With a `watch`, ACKs wait for the disk. It then writes without a pause, and tells the watch how that
-  /// goes.
+  /// goes. The disk may then give a new file the room of one that the same order removes.
   Log(protocol::Context& context, node::Disk& disk, DiskWatch* watch = nullptr);
   ~Log() { disk_.wait(); }
   Log(const Log&) = delete;
@@ -45,6 +45,7 @@ class Log {
     node::Disk::FileNumber number = 0;
     std::size_t size = 0;
     Queue blocks;
+    bool is_recycled = false;
   };
   struct Write {
     std::uint8_t* buffer = nullptr;
@@ -61,8 +62,9 @@ class Log {
   void conclude(bool synced);
   /// Returns whether the oldest file may be lost.
   bool note_losses();
-  std::optional<node::Disk::FileNumber> drop_a_file();
-  void order();
+  /// With `keeps_spare`, one whole file stays, for the next to overwrite.
+  std::optional<node::Disk::FileNumber> drop_a_file(bool keeps_spare);
+  void order(bool has_room_for_spare);
   /// No fresh block may fit, though there is room to move some.
   bool is_full() const;
   void tell_watch(const Queue& due);

@@ -40,6 +40,19 @@ TEST(FileDisk, AppendsRemovesAndListsOnlyItsOwnFiles) {
   EXPECT_FALSE(next_life.read(9));
 }
 
+TEST(FileDisk, OverwritesARemovedFileIfItRecyclesThem) {
+  const TempDir folder;
+  folder.write("0.spool", std::string(3 * kPage, 'x'));
+  FileDisk disk({.folder = folder.path(), .recycles_files = true});
+  ASSERT_TRUE(disk.read(0));
+  EXPECT_EQ(carry_out(disk, {0, 1, 0, kBytes}), State::kDone);
+  EXPECT_EQ(carry_out(disk, {{}, 1, kPage, kBytes}), State::kDone);
+  EXPECT_THAT(disk.files(), ElementsAre(Pair(1, 3 * kPage)));
+  EXPECT_EQ(disk.read(1).value().bytes.at(kPage), kBytes[0]);
+  std::filesystem::resize_file(FileDisk::path_of(folder.path(), 1), kPage);
+  EXPECT_EQ(carry_out(disk, {{}, 1, 2 * kPage, kBytes}), State::kFailed);
+}
+
 TEST(FileDisk, GivesARemovedFilesRoomBackInSteps) {
   const TempDir folder;
   const std::string text(8 * FileDisk::kFreedAtOnce, 'x');

@@ -17,8 +17,10 @@ constexpr std::size_t kLimit = std::size_t{1} << 20;
 
 /// One server's held blocks and spool, through its lives, on a modelled disk.
 struct Holder {
-  explicit Holder(const rig::DiskFaults& faults = {}, std::uint64_t seed = 1)
-      : disk([this] { return now(); }, faults, seed) {
+  explicit Holder(const rig::DiskFaults& faults = {}, std::uint64_t seed = 1,
+                  protocol::AckAfter acks = protocol::AckAfter::kMemory)
+      : disk([this] { return now(); }, faults, seed, acks == protocol::AckAfter::kDisk) {
+    settings.ack_after = acks;
     settings.spool.bytes = kLimit;
     host.its_disk = &disk;
     restart();
@@ -246,6 +248,53 @@ TEST_P(RandomLives, KeepWhatTheBoundPromisesWithinTheLimit) {
   if (GetParam() == 0) {
     EXPECT_EQ(holder.counter(Counter::spool_overdue_ns), 0);
   }
+}
+
+// The same where files are overwritten, and an ACK rests on each block that the spool calls synced.
+TEST_P(RandomLives, KeepEveryBlockThatAnAckMayRestOn) {
+  Holder holder({.errors = GetParam() / 10, .sync = micros(150)}, 1, protocol::AckAfter::kDisk);
+  Random random(6);
+  Seq seq = 0;
+  int vouched = 0;
+  for (int life = 0; life < 300; ++life) {
+    for (int left = static_cast<int>(random() % 300); left > 0; --left) {
+      holder.hold(seq++, 9 + random() % 2000);
+      holder.run(micros(100));
+      std::vector<Seq> old;
+      for (const auto& [held, entry] : holder.held) {
+        if (held % 400 != 0 && held + 20 < seq) old.push_back(held);
+      }
+      for (const Seq one : old) holder.confirm(one);
+      ASSERT_LE(holder.on_disk(), kLimit);
+    }
+    std::vector<Seq> synced;
+    for (const auto& [held, entry] : holder.held) {
+      if (holder.spool->is_synced(entry)) synced.push_back(held);
+    }
+    holder.restart();
+    for (const Seq one : synced) ASSERT_TRUE(holder.held.contains(one)) << one;
+    vouched += static_cast<int>(std::ranges::count_if(synced, [](Seq one) { return one % 400 != 0; }));
+  }
+  EXPECT_GT(vouched, 3000);
+}
+
+TEST(Spool, AnOverwrittenFileGivesNoneOfItsOldBlocks) {
+  Holder holder({.sync = micros(150)}, 1, protocol::AckAfter::kDisk);
+  for (Seq seq = 0; seq < 100; ++seq) {
+    holder.hold(seq, 5000);
+    holder.run(micros(300));
+    if (seq > 0) holder.confirm(seq - 1);
+  }
+  holder.hold(100, 9);
+  holder.run(micros(300));
+  const auto files = holder.disk.files();
+  EXPECT_EQ(files.size(), 2U);
+  EXPECT_GT(files.rbegin()->first, 10U);
+  for (const auto& [number, size] : files) EXPECT_GT(size, kLimit / 32) << number;
+  holder.restart();
+  // A file takes four blocks.
+  EXPECT_GE(holder.held.begin()->first, 96U);
+  EXPECT_EQ(holder.counter(Counter::spool_torn_files), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShareOfFailedWrites, RandomLives, testing::Values(0.0, 0.2));

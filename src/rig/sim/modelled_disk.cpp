@@ -32,11 +32,16 @@ void ModelledDisk::start(const Order& order) {
   outcome_ = State::kDone;
   ends_ = now_() + faults_.sync;
   if (order.remove) removed_.insert(files_.extract(*order.remove));
+  if (recycles_ && order.remove && order.offset == 0 && !order.bytes.empty())
+    files_[order.file] = removed_[*order.remove];
   if (order.bytes.empty()) return;
 
   ends_ += faults_.delay +
            static_cast<Nanos>(static_cast<double>(order.bytes.size()) * 1000 / faults_.megabytes_per_s);
   std::vector<std::uint8_t>& file = files_[order.file];
+  const Bytes after = Bytes(file).subspan(std::min(order.offset, file.size()));
+  const Bytes old = after.first(recycles_ ? std::min(after.size(), order.bytes.size()) : 0);
+  overwritten_.assign(old.begin(), old.end());
   file.resize(std::max(file.size(), order.offset + order.bytes.size()));
   std::ranges::copy(order.bytes, &file[order.offset]);
   if (random_.uniform() >= faults_.errors && !faults_.is_full(now_())) return;
@@ -47,10 +52,15 @@ void ModelledDisk::start(const Order& order) {
 void ModelledDisk::tear() {
   std::vector<std::uint8_t>& file = files_.at(order_.file);
   // The length may have been saved before the bytes, and the sectors in any order.
-  if (random_() % 2 == 0) file.resize(order_.offset + random_() % (order_.bytes.size() + 1));
+  if (overwritten_.empty() && random_() % 2 == 0)
+    file.resize(order_.offset + random_() % (order_.bytes.size() + 1));
   const double damaged = random_.uniform();
   for (std::size_t at = order_.offset; at < file.size(); at += kSectorBytes) {
     if (random_.uniform() >= damaged * damaged) continue;
+    if (const std::size_t from = at - order_.offset; from + kSectorBytes <= overwritten_.size()) {
+      std::copy_n(&overwritten_[from], kSectorBytes, &file[at]);
+      continue;
+    }
     const bool zeros = random_() % 2 == 0;
     std::generate_n(&file[at], std::min(kSectorBytes, file.size() - at),
                     [&] { return static_cast<std::uint8_t>(zeros ? 0 : random_()); });

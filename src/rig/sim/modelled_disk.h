@@ -14,8 +14,9 @@ class ModelledDisk final : public node::Disk {
  public:
   using Files = std::map<FileNumber, std::vector<std::uint8_t>>;
 
-  ModelledDisk(std::function<Nanos()> now, DiskFaults faults, std::uint64_t seed)
-      : now_(std::move(now)), faults_(std::move(faults)), random_(seed) {}
+  /// `recycles` is as FileDisk's `recycles_files`.
+  ModelledDisk(std::function<Nanos()> now, DiskFaults faults, std::uint64_t seed, bool recycles = false)
+      : now_(std::move(now)), faults_(std::move(faults)), random_(seed), recycles_(recycles) {}
 
   void lose_power();
   const Files& snapshot() const { return files_; }
@@ -39,10 +40,12 @@ class ModelledDisk final : public node::Disk {
   std::function<Nanos()> now_;
   DiskFaults faults_;
   Random random_;
+  bool recycles_;
   Files files_;
   Files removed_;  ///< since the last sync
   std::map<FileNumber, std::size_t> spoilt_;
   Order order_;
+  std::vector<std::uint8_t> overwritten_;  ///< by that order
   Nanos ends_ = kLongAgo;
   State outcome_ = State::kDone;
 };
