@@ -67,6 +67,13 @@ NodeProcess::NodeProcess(const Role& role)
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
   }
+  if (options_.polls && cpus_.size() == threads() && has_spool(options_, deployment_) &&
+      deployment_.settings.acks_after_disk()) {
+    throw InputError(
+        fmt::format("--poll needs {} CPUs, since pool.ack_after: disk takes one for the spool, and this "
+                    "process may use {}",
+                    threads() + 1, cpus_.size()));
+  }
   if (auto disk = role.disk(book_)) {
     // On the spare CPU if there is one, and otherwise away from core 0, which starts with the turns.
     if (options_.polls) disk->cpus = {cpus_.back()};

@@ -19,6 +19,11 @@ class AckAfterDisk(FaultTest):
         before = pool.site.metric("refused_for_disk_total")
         pool.expect("refusals", lambda: pool.site.metric("refused_for_disk_total") > before + 50)
 
+    def test_blackout_of_every_host_loses_nothing(self) -> None:
+        pool = self.serving(Pool(settings=ON_DISK))
+        self.black_out(pool)
+        pool.judge(may_alarm=True)
+
     def test_blackout_with_acks_from_memory_names_what_it_loses(self) -> None:
         pool = self.serving(Pool())
         self.black_out(pool)

@@ -135,15 +135,6 @@ class UnprovenExceptions(FaultTest):
         if pool.allow_service(1):
             pool.expect("the loss raises an alarm", pool.alarms)
 
-    @open_bug("L845")
-    def test_blackout_of_every_host_loses_nothing(self) -> None:
-        pool = self.serving(Pool())
-        pool.power_off(pool.upper)
-        pool.allow_service(1)
-        pool.power_off(*pool.nodes)
-        pool.start()
-        pool.judge(may_alarm=True)
-
     def test_adopt_for_a_backup_admits_no_empty_mount(self) -> None:
         pool = self.serving(Pool())
         upper, backup = pool.upper, pool.upper.ledgers.read_bytes()

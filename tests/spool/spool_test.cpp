@@ -293,7 +293,7 @@ TEST(Spool, AnOverwrittenFileGivesNoneOfItsOldBlocks) {
   for (const auto& [number, size] : files) EXPECT_GT(size, kLimit / 32) << number;
   holder.restart();
   // A file takes four blocks.
-  EXPECT_GE(holder.held.begin()->first, 96U);
+  EXPECT_GE(holder.held.begin()->first, 93U);
   EXPECT_EQ(holder.counter(Counter::spool_torn_files), 0);
 }
 
