@@ -8,7 +8,7 @@
 
 **Cause.** `Succession::wants` took an offered site without asking whether that site answers this node.
 
-**Fix.** An heir takes a draining node's site only if that site answers it, is removed, or has been given up. The holder gives a site up in the store if it does not answer the holder either, 100 ms into the drain. It keeps its claim and serves on until an heir has taken it. A stall of the holder or of the site gets round this, which is open as [H2902](H2902-stall-in-a-waiting-drain.md).
+**Fix.** An heir takes a draining node's site only if that site answers it, is removed, or has been given up. The holder gives a site up in the store if it does not answer the holder either, 100 ms into the drain. It keeps its claim and serves on until an heir has taken it. A stall of the holder or of the site got round this, which was [H2902](H2902-stall-in-a-waiting-drain.md).
 
 To require an answer and nothing else was rejected. An heir cannot tell a cut path from a site that is down, so no drain would end while a site is down.
 
@@ -16,4 +16,4 @@ To require an answer and nothing else was rejected. An heir cannot tell a cut pa
 
 **Cost.** A drain waits until some heir reaches each site that runs. With a site that is down, it takes 100 ms and one write to the store more.
 
-**What it does not cover.** An answer counts for 250 ms, so a path that is cut that shortly before the drain still passes for open. That is open as [H2602](H2602-drain-just-after-a-cut.md).
+**What it did not cover.** An answer counted for 250 ms, so a path that was cut that shortly before the drain still passed for open. That was [H2602](H2602-drain-just-after-a-cut.md).

@@ -1,6 +1,6 @@
 # H2602: a drain succeeds if the heir has only just lost the site
 
-**Status:** open
+**Status:** mended
 
 **Found by** the model that mended [H1900](H1900-drain-to-an-heir-that-is-cut-off.md), by reading. It was then shown on real processes, in stretched time.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The heir takes a site whose last answer is under 250 ms old, and that answer may be from before the cut.
 
-**Tried.** Nothing was built. To demand an answer from after the drain began would narrow the window to the handover itself, but would add a round of knocks to every drain. No rule closes it, since the path can fail just after the last answer.
+**Fix.** By [the rule of confirmed changes](../confirmed-changes.md), the drain is done only when the site has said that it has answered its new holder. An heir also takes an offered site only on an answer from after the offer, so that this cut moves nothing. A cut after the site's word is a new fault.
 
-**Test.** `faults.draining_upper_keeps_a_site_that_its_heir_has_just_lost` is marked.
+**Test.** `faults.draining_upper_keeps_a_site_that_its_heir_has_just_lost` is unmarked and unchanged. `UnreachedSite.IsNotTakenOnAnAnswerFromBeforeTheDrain` cuts in the very slot of the order.

@@ -1,6 +1,6 @@
 # H2901: a rolling restart stops the uplink if the upper node alone lacks the store
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that checked clients' records against the promises, on real processes in stretched time.
 
@@ -8,6 +8,6 @@
 
 **Cause, by reading.** The upper node never learns of the `add`, so the site's roll lacks server-0, and the site may not use it. Neither `/readyz` nor `Drain::has_other_pair` asks whether the site may use the other pair. So the draining server takes a healthy site for one that does not move, and drops it. The fix of [L2410](L2410-backup-lacks-a-server.md) did not cause it, but a turn that cannot be stored may be a second way there. That was not played.
 
-**Tried.** Nothing was built. A drain could wait while a site says that its roll has no other pair. That changes the protocol, and it was found too late to test that.
+**Fix.** By [the rule of confirmed changes](../confirmed-changes.md), server-0 is not ready while the site's roll lacks it. And a draining server no longer gives up on a site after half a second: `Drain::watch_stayers` is deleted. It serves on, and the wait fails with the site's name.
 
-**Test.** `cases.sim-server-rolling-restart-unknown-to-upper` is marked. On its two seeds, 84% and 89% of the simulated site's planned PRBs are refused. Without the cut from the store, the case holds. It is simulated because on a swamped host the real drain timed out in 6 of 6 runs, which hid the bug.
+**Test.** `cases.sim-server-rolling-restart-unknown-to-upper` is unmarked and unchanged. Before the fix, 84% and 89% of the simulated site's planned PRBs were refused on its two seeds. `faults.rolling_restart_names_the_site_whose_roll_lacks_a_server` plays it on real processes, with the messages.

@@ -1,6 +1,6 @@
 # H2902: one stall hands a draining node's site to an heir that cannot reach it
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that checked clients' records against the promises, on real processes in stretched time. It gets round the fix of [H1900](H1900-drain-to-an-heir-that-is-cut-off.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Succession::wants` does not ask whether the site answers if its holder is silent, or has given it up. A node that is in service takes such a site back as neglected. One that drains does not, and it counts as having left once it holds no site.
 
-**Tried.** Nothing was built, since it was found too late to test a change of the handover. The draining node could go on knocking, take a neglected site back, and not report while a site that answers it is unattended.
+**Fix.** By [the rule of confirmed changes](../confirmed-changes.md), the drain is done only when each site that answers the draining node says that it has answered another. The draining node takes a neglected site back, and so does a drained one for as long as it runs. A site counts as down only after a second of silence.
 
-**Test.** `cases.sim-upper-stalls-while-its-drain-waits` is marked. On both its seeds, 60% of the simulated site's downlink slots are blank. Without the stall, the case holds. With the stall and no drain, one seed had 4%. The stall of the site has no test.
+**Test.** `cases.sim-upper-stalls-while-its-drain-waits` is unmarked and unchanged. Before the fix, 60% of the simulated site's downlink slots were blank on both seeds. `cases.sim-site-stalls-while-an-upper-drain-waits` has the stall of the site. The `UnreachedSite` tests check in every slot that the node has not left.

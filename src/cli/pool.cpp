@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/drain_cause.h"
 #include "cli/numbers.h"
 #include "cli/pool_answers.h"
 #include "cli/pool_apply.h"
@@ -168,13 +169,13 @@ void show_status(const Options& options) try {
   throw;
 }
 
-PoolMap wait_until_drained(membership::MapStore& store, const protocol::Settings& settings,
-                           const std::vector<NodeId>& nodes, double seconds) {
+PoolMap wait_until_drained(membership::MapStore& store, const Pool& pool, const std::vector<NodeId>& nodes,
+                           double seconds) {
   using Clock = std::chrono::steady_clock;
   const auto end = Clock::now() + std::chrono::duration<double>(seconds);
   for (;;) {
     const membership::MapStore::Stored stored = store.read({});
-    PoolMap pool_map = pool_map_of(store, stored, settings);
+    PoolMap pool_map = pool_map_of(store, stored, pool.settings);
     const auto slowest = std::ranges::min(nodes, {}, [&](NodeId node) { return pool_map.state(node); });
     if (pool_map.state(slowest) >= State::kDrained) return pool_map;
     if (pool_map.state(slowest) == State::kIn) {
@@ -182,10 +183,9 @@ PoolMap wait_until_drained(membership::MapStore& store, const protocol::Settings
           fmt::format("{} was put back in service by version {}", slowest.name(), pool_map.version()));
     }
     if (Clock::now() >= end) {
-      throw std::runtime_error(
-          fmt::format("{} is still draining after {} s, and the order stands. It may be dead, cut off from "
-                      "the map, needed because others are down, or unable to read all of its spool",
-                      slowest.name(), seconds));
+      throw std::runtime_error(fmt::format("{} is still draining after {} s, and the order stands. {}",
+                                           slowest.name(), seconds,
+                                           why_still_draining(slowest, pool.book, pool_map)));
     }
     membership::pause_for(membership::Millis(20), {});
     store.wait(stored, membership::Millis(500), {});
@@ -289,7 +289,7 @@ void change_map(const Options& options, Change change) {
     }
     apply(newest, options.force ? Change::kRemoveUndrained : change, nodes);
   });
-  if (options.wait_s) pool_map = wait_until_drained(*store, pool.settings, nodes, *options.wait_s);
+  if (options.wait_s) pool_map = wait_until_drained(*store, pool, nodes, *options.wait_s);
   print_status(*store, pool_map);
   if (change == Change::kAdd) init_added_sites(options.folder, pool, were_out);
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/awaited_site.h"
+
 namespace ranpool::ops {
 namespace {
 
@@ -81,6 +83,9 @@ std::string Health::why_unready() const {
     for (const auto& [gauge, cause] : kHindrances) {
       if (node.counters->get(gauge) != 0) causes += line(node, cause);
     }
+    if (const auto site = static_cast<int>(node.counters->get(Counter::awaited_site)); site != 0)
+      causes +=
+          line(node, node::wait_for_site(node.id, site - 1, node.counters->get(Counter::draining) != 0));
   }
   return causes;
 }

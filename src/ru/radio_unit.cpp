@@ -2,6 +2,7 @@
 
 #include "protocol/clock_check.h"
 #include "protocol/knock_messages.h"
+#include "protocol/roll_messages.h"
 #include "protocol/subject.h"
 #include "ru/downlink_gate.h"
 #include "ru/site_drain.h"
@@ -94,20 +95,31 @@ class RadioUnit final : public node::Node {
     }
   }
 
+  node::Term attended_term(Nanos now) const { return now < attended_ + Knock::kLasts ? attended_term_ : 0; }
+
   bool answer_knock(const node::Datagram& datagram) {
     const Nanos now = context_.steady(context_.now);
     const auto read = [&](std::uint8_t type, Bytes payload) {
       return type == Knock::kType && for_each_entry<Knock>(payload, [&](const Knock& knock) {
-               if (knock.is_attended) attended_ = now;
+               if (knock.term == 0 || knock.term < attended_term(now)) return;
+               attended_term_ = knock.term;
+               attended_ = now;
              });
     };
     if (datagram.envelope.from.kind() != NodeKind::kUpper ||
         !fronthaul::for_each_message(datagram.messages, read))
       return false;
     Outbox answer(context_, datagram.envelope.from);
-    answer.add(Knock{now < attended_ + Knock::kLasts});
+    answer.add(Knock{attended_term(now)});
     answer.flush();
     return true;
+  }
+
+  void answer_for_roll(NodeId server, const RollQuestion& question) {
+    const bool lacks_it = custody_.run().is_serving() && !custody_.roll().has(server);
+    Outbox answer(context_, server);
+    answer.add(RollAnswer{question, lacks_it ? RollAnswer::Word::kNotYet : RollAnswer::Word::kYes});
+    answer.flush();
   }
 
   bool from_server(const node::Datagram& datagram) {
@@ -116,6 +128,9 @@ class RadioUnit final : public node::Node {
     DownlinkGate::Gathering* gathering = nullptr;
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
+        case RollQuestion::kType:
+          return for_each_entry<RollQuestion>(
+              payload, [&](const RollQuestion& asked) { answer_for_roll(datagram.envelope.from, asked); });
         case SlotContext::kType:
           return for_each_entry<SlotContext>(payload, [&](const SlotContext& context) {
             if (!is_plausible(context.slot)) return false;
@@ -182,6 +197,7 @@ class RadioUnit final : public node::Node {
   HeldEdition held_;
   TellProgram tell_;
   const Settings* told_;
+  node::Term attended_term_ = 0;
   Nanos attended_ = kLongAgo;  ///< as in Knock, on the steady clock
 };
 

@@ -49,7 +49,8 @@ Shared::Shared(const protocol::Settings& settings, NodeId server, node::Host& ho
       liveness(settings, server, [&host](int part) { host.part(part).hurry(); }),
       lanes(lanes_of(settings, liveness.placement(), server)),
       books(settings, lanes),
-      spool(settings, server, host.part(0)) {}
+      spool(settings, server, host.part(0)),
+      site_waits(settings.shards) {}
 
 std::unique_ptr<node::Node> make_server(const protocol::Settings& settings, int index, node::Host& host) {
   return std::make_unique<Server>(settings, NodeId::server(index), host);

@@ -4,6 +4,7 @@
 
 #include "server/admission/books.h"
 #include "server/liveness/liveness.h"
+#include "server/storage/drain.h"
 #include "spool/host_spool.h"
 
 namespace ranpool::server {
@@ -18,6 +19,7 @@ struct Shared {
   int lanes;
   HostBooks books;
   spool::HostSpool spool;
+  std::vector<SiteWait> site_waits;  ///< by shard
 };
 
 /// Does all of the protocol for the sites of one shard, on one core at a time. The arguments outlive it.

@@ -51,6 +51,12 @@ class SiteLink {
   /// These return whether the datagram or the message was good.
   bool on_datagram(const node::Datagram& datagram);
   bool on_relay(NodeId server, const protocol::Relay& relay, Bytes block);
+  /// Returns the answer.
+  protocol::RollAnswer::Word on_roll_question(NodeId server, const protocol::RollQuestion& question) {
+    roll_.on_question(server.index(), question);
+    return may_take_acks() ? roll_.answer(server.index(), question.is_leaving, silence())
+                           : protocol::RollAnswer::Word::kYes;
+  }
   /// These three are for once a slot. The last is only for a node that has its turns, and its `questions` is
   /// as for Census::tick.
   void follow_syncs() { places_.follow_syncs(); }
@@ -96,6 +102,12 @@ class SiteLink {
   bool is_present() const { return run() != 0 && run() == ledger_.head().present; }
   bool is_sealed(RunId id) const { return ledger_.run(id) != nullptr && ledger_.run(id)->is_sealed; }
   bool is_out() const { return boots_.members().of(outbox_.to()).is_out; }
+  /// Before it has had a new roll.
+  bool may_take_acks() const {
+    if (is_out() || !has_heard_) return !is_out();
+    return is_present() && !is_sealed(run()) && notice_.phase == protocol::PairNotice::Phase::kServing &&
+           notice_.warrant == warrantor_.number();
+  }
   Slot silence() const { return boots_.now() - heard_; }
   /// In a datagram that names no run.
   void greet(bool asks_for_run);

@@ -66,7 +66,7 @@ bool Succession::on_knock(const node::Datagram& datagram) {
   Site& its = sites_[datagram.envelope.from.index()];
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     return type == Knock::kType && protocol::for_each_entry<Knock>(payload, [&](const Knock& answer) {
-             its.reach.on_answer(answer, boots_.now());
+             its.reach.on_answer(answer.term != 0 && answer.term >= its.stored.holder.term, boots_.now());
              its.is_cut_off = false;
            });
   });
@@ -143,6 +143,13 @@ bool Succession::is_neglected(int site) const {
   return reach.is_neglected(boots_.now(), 0) && reach.is_neglected(boots_.now(), rank_for(site));
 }
 
+bool Succession::holds_up_drain(int site) const {
+  const Site& its = sites_[site];
+  // It could take back neither a site of a node that shares nothing, nor one that it has failed with.
+  if (its.stored.holder.term == 0 || its.refusal.stands() || is_out(site)) return false;
+  return !its.reach.is_absent(boots_.now()) && (holder_of(site) == self() || !its.reach.is_attended());
+}
+
 bool Succession::wants(int site) const {
   const Site& its = sites_[site];
   const int holder = holder_of(site);
@@ -154,7 +161,9 @@ bool Succession::wants(int site) const {
   // Another start of this node may have the address.
   if (holder == self()) return its.stored.holder == its.at_start || attendance_.hears_any();
   // A draining node has not left until another serves the site.
-  const bool is_left_with_it = seat_of(site) != nullptr && !is_served_elsewhere(site);
+  // For as long as it runs, it is better than no node at all.
+  const bool is_left_with_it = (seat_of(site) != nullptr && !is_served_elsewhere(site)) ||
+                               (is_neglected(site) && !boots_.members().of(context_.self).is_out);
   if (attendance_.fit_for() == 0 || !(takes_sites(self()) || is_left_with_it)) return false;
   // The servers remember a term that the store has lost, and a holder that runs enters itself again.
   if (its.stored.holder.term == 0 && !(is_gone && its.highest != 0)) {
@@ -168,8 +177,7 @@ bool Succession::wants(int site) const {
   if (is_neglected(site)) return true;
   if (is_offered(site)) {
     // A site that does not answer may be down, or only cut off from this node. Its holder knows which.
-    if (!is_free && its.stored.holder.term != 0 && !its.reach.is_open(boots_.now()) && !is_out(site))
-      return false;
+    if (!is_free && its.stored.holder.term != 0 && !answers_since_offer(its) && !is_out(site)) return false;
     return its.offered_for > (is_free ? Attendance::kGoneAfter : kToLearn) * rank_for(site);
   }
   return its.home == self() &&
@@ -199,10 +207,14 @@ void Succession::knock(int site) {
   // Where the servers have stopped vouching for this node, the site may just be down.
   if (has_it) its.is_cut_off = !is_open && attendance_.hears_most() && attendance_.fit_for() > 0;
   its.is_cut_off &= its.home == self() && takes_sites(self());
-  // A node that has just started has no answers yet, and a drain waits for them.
+  const Slot held_since = its.reach.held_since();
+  // A drain waits for an answer to the heir, and then for the site's word that it has answered its holder.
+  const bool is_offer_new = duties_[holder_of(site)]->is_leaving() && its.offered_for < Reach::kPeriod;
+  const bool is_holder_new = (has_it || !takes_sites(self())) && boots_.now() < held_since + Reach::kPeriod;
   const bool is_urgent =
-      !is_open && duties_[holder_of(site)]->is_leaving() && its.offered_for < Reach::kPeriod;
-  ask(site, is_urgent ? kBetweenQuestions : Reach::kPeriod, protocol::Knock{has_it && is_open});
+      (is_offer_new && !answers_since_offer(its)) || (is_holder_new && !its.reach.is_attended());
+  const bool attends = has_it && its.reach.is_open_since(held_since, boots_.now());
+  ask(site, is_urgent ? kBetweenQuestions : Reach::kPeriod, protocol::Knock{attends ? its.claimed : 0});
 }
 
 // So the heirs learn that they need not reach it. This node keeps its claim until one of them has taken that.
@@ -394,7 +406,9 @@ void Succession::report() {
   const node::Duty::Order order = duties_[self()]->order();
   std::int64_t covered = 0;
   std::int64_t refused = 0;
+  const bool is_to_leave = node::Duty::is_to_leave(order);
   bool has_any = false;
+  std::optional<int> awaited;
   for (int site = 0; site < std::ssize(sites_); ++site) {
     const Site& its = sites_[site];
     const Seat* seat = seat_of(site);
@@ -406,12 +420,15 @@ void Succession::report() {
     const bool is_overdue = seat != nullptr && seat->is_overdue();
     refused += is_overdue || its.refusal.pages(words_on(its), boots_.now(), is_wanted) ? 1 : 0;
     has_any |= seat != nullptr || holder_of(site) == self();
+    if (is_to_leave && !awaited && holds_up_drain(site)) awaited = site;
   }
   context_.counters.set(Counter::sites_covered, covered);
   context_.counters.set(Counter::sites_declined, refused);
-  if (node::Duty::is_to_leave(order) && !has_any) duties_[self()]->report_left(order);
-  context_.counters.set(Counter::draining, node::Duty::is_to_leave(order) && has_any ? 1 : 0);
-  context_.counters.set(Counter::out_of_service, node::Duty::is_to_leave(order) && !has_any ? 1 : 0);
+  awaited_.tick(awaited, is_to_leave);
+  const bool has_left = is_to_leave && !has_any && !awaited;
+  duties_[self()]->report_left(has_left ? order : 0);
+  context_.counters.set(Counter::draining, is_to_leave && !has_left ? 1 : 0);
+  context_.counters.set(Counter::out_of_service, has_left ? 1 : 0);
 }
 
 void Succession::tick() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/awaited_site.h"
 #include "upper/attendance.h"
 #include "upper/reach.h"
 #include "upper/refusal.h"
@@ -73,6 +74,9 @@ class Succession {
   /// Whether that node is known to.
   bool shares_storage(int upper) const;
   bool is_offered(int site) const;
+  bool answers_since_offer(const Site& its) const {
+    return its.reach.is_open_since(boots_.now() - its.offered_for + 1, boots_.now());
+  }
   bool is_out(int site) const { return boots_.members().of(NodeId::site(site)).is_out; }
   bool has_heir() const;
   /// Whether the node has nothing left to run for once it loses that site.
@@ -82,6 +86,8 @@ class Succession {
   bool is_served_elsewhere(int site) const;
   /// Whether the site answers this node and not its holder, and it is this node's turn.
   bool is_neglected(int site) const;
+  /// Whether a drain of this node must wait, since the site runs and has not answered another.
+  bool holds_up_drain(int site) const;
   bool wants(int site) const;
   /// Whether its holder is gone only in the view of a few servers.
   bool may_be_served_apart(int site) const;
@@ -110,6 +116,7 @@ class Succession {
   const protocol::Placement* placement_ = nullptr;
   Seats& seats_;
   Attendance attendance_;
+  node::AwaitedSite awaited_{context_.self, context_.host};
   std::vector<node::Duty*> duties_;  ///< by upper node
   std::vector<Site> sites_;
   std::uint64_t store_changes_ = 0;

@@ -1,6 +1,5 @@
 # Two of three servers are drained in turn, while the upper node alone lacks the map's store.
 # It never learns that the first is back, so the second drain should wait, and the uplink go on.
-# open bug: H2901
 # seeds: 1 to 2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order
 # expect: counters.map_changes_refused == 0

@@ -1,5 +1,4 @@
 # Upper-1 cannot reach site-0, so upper-0's drain waits. One stall of upper-0 should not leave the site unserved.
-# open bug: H2902
 # seeds: 1 to 2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: counters.map_changes_refused == 0

@@ -1,13 +1,12 @@
 """A site that ran through a server's drain should need no store to come back from a crash."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class CrashAfterADrain(FaultTest):
-    @open_bug("H2307")
     def test_site_that_crashes_just_after_a_drain_needs_no_store(self) -> None:
         pool = self.serving(Pool(etcd=True))
-        # The site confirms a roll without that server only once its earlier blocks are synced.
+        # The site closes a roll without that server only once its earlier blocks are synced.
         pool.upper.turn(sync_slots=0)
         pool.until("the application stalls", pool.upper.has_turned)
         pool.serve()

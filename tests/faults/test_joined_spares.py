@@ -4,8 +4,7 @@ import shutil
 import socket
 from collections.abc import Callable
 
-from harness import FaultTest, Node, Pool, edit, open_bug
-from test_du_keys import book_of
+from harness import FaultTest, Node, Pool, edit
 from test_growth import add_room_for_a_site
 
 
@@ -15,6 +14,7 @@ class JoinedSpares(FaultTest):
         pool.add(spare)
         pool.start(spare)
         pool.until_map_is_read(*pool.nodes)
+        pool.expect("it is ready", lambda: spare.get("/readyz")[0] == 200)
         return spare
 
     def with_a_joined_spare(self) -> tuple[Pool, Node]:
@@ -41,7 +41,6 @@ class JoinedSpares(FaultTest):
         # RanpoolNodeDown leaves out those that this names.
         pool.expect("a node names it", lambda: any(node.metrics().get("spare") for node in pool.running()))
 
-    @open_bug("H2003")
     def test_joined_spare_restarts_while_the_map_is_away(self) -> None:
         pool, spare = self.with_a_joined_spare()
         assert pool.etcd
@@ -50,32 +49,21 @@ class JoinedSpares(FaultTest):
         pool.start(spare)
         pool.expect_service(200)
 
-    def test_recorded_spare_restarts_while_the_map_is_away(self) -> None:
-        pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
-
-        def turn() -> int:
-            return int(book_of(pool)["turns"][pool.site.name]["number"])
-
-        before = turn()
-        spare = self.join_the_spare(pool)
-        # A site may use a new server only once the store has that turn (H2003).
-        pool.expect("the store has the spare's turn", lambda: turn() > before)
-        pool.serve()
-        assert pool.etcd
-        pool.etcd.stop()
-        pool.kill(spare, *pool.servers[:2])
-        pool.start(spare)
-        pool.expect_service(200)
-
-    @open_bug("H2003")
-    def test_spare_serves_though_the_map_goes_away_as_it_joins(self) -> None:
+    def test_spare_is_ready_only_once_it_serves_without_the_map(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
         spare = pool.servers[-1]
         pool.add(spare)
         pool.until_map_is_read(*pool.running())
-        pool.cut_from_etcd(pool.upper)
+        heal = pool.cut_from_etcd(pool.upper)
         pool.start(spare)
         pool.until_map_is_read(spare)
+        pool.expect("it logs whom it awaits", lambda: "site-0 to confirm a roll that has it" in spare.log())
+        status, causes = spare.get("/readyz")
+        self.assertEqual(status, 503, "the site may not use it yet")
+        self.assertIn("it waits for site-0", causes)
+        heal()
+        pool.expect("it is ready", lambda: spare.get("/readyz")[0] == 200)
+        pool.cut_from_etcd(*pool.nodes)
         pool.kill(*pool.servers[:2])
         self.assertTrue(pool.allow_service(1, 200), "the site does not use the spare")
 

@@ -5,7 +5,7 @@ How long that takes is printed here, and asserted in tests/sim/failover_of_upper
 
 from itertools import pairwise
 
-from harness import FaultTest, Node, Pool, now, open_bug, ranpool
+from harness import FaultTest, Node, Pool, now, ranpool
 from harness.system import ROOT
 from harness.tools import read_json
 
@@ -329,7 +329,6 @@ class UpperFailover(FaultTest):
         expect_served_by(pool, heir, pool.site)
         pool.judge()
 
-    @open_bug("H2602")
     def test_draining_upper_keeps_a_site_that_its_heir_has_just_lost(self) -> None:
         pool = self.start(sharing())
         leaving, heir = pool.uppers

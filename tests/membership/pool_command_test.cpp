@@ -143,11 +143,6 @@ TEST_F(PoolCommand, GrowsUnderLoadByServersAndSitesThatBringTheirAddresses) {
   }
   // The old ones can then go, and a site that restarts without the map still finds the new.
   ASSERT_EQ(pool("drain", {"server-0", "server-1", "server-2", "--wait", "60"}), 0) << text();
-  // A site that crashes before it has closed a roll without them needs the store (H2307).
-  ASSERT_EQ(pool("status", {"--json"}), 0);
-  const std::int64_t version = nlohmann::json::parse(text())["version"];
-  ASSERT_TRUE(eventually([&] { return counter(upper, Counter::map_version) >= version; }));
-  for (int round = 0; round < 10; ++round) ASSERT_TRUE(rises(NodeId::site(0), Counter::acked));
   etcd.signal(SIGSTOP);
   restart(NodeId::site(0));
   EXPECT_TRUE(rises(NodeId::site(0), Counter::acked));

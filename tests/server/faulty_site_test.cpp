@@ -36,7 +36,7 @@ TEST_F(UngrantedSamples, AreNotDecodedByTheServerThatRefusedThem) { EXPECT_EQ(de
 
 TEST_F(UngrantedSamples, AreNotCoveredForAPartnerThatWasLongDead) { EXPECT_EQ(decoded_by(kStandby), 0); }
 
-TEST_F(SmallPool, ASiteThatWillNotMoveHoldsUpADrainOnlyWhileItHasNowhereToGo) {
+TEST_F(SmallPool, ASiteThatWillNotMoveHoldsUpADrainAndIsNamed) {
   stage.logging = false;
   stage.run_for(millis(20));
   stage.passes = [](const fake::Packet& /*packet*/, NodeId to) { return to != kSite; };
@@ -52,9 +52,11 @@ TEST_F(SmallPool, ASiteThatWillNotMoveHoldsUpADrainOnlyWhileItHasNowhereToGo) {
   EXPECT_FALSE(duty.has_left());
   stage.start(kSpare);
   plan_on();
+  EXPECT_FALSE(duty.has_left());
+  EXPECT_EQ(stage.counter(kOwner, Counter::awaited_site), 1);
+  EXPECT_THAT(stage.host(kOwner).logged, testing::Contains(testing::HasSubstr("waits for site-0 to move")));
+  stage.run_for(millis(100));
   EXPECT_TRUE(duty.has_left());
-  EXPECT_THAT(stage.host(kOwner).logged,
-              testing::Contains(testing::HasSubstr("site-0, which does not move")));
 }
 
 TEST_F(SmallPool, ABlockThatNoUpperNodeWouldConfirmIsNotHeld) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "protocol/outbox.h"
@@ -82,7 +83,7 @@ class Host final : public node::Host, private history::Recorder {
   bool prefault() const override { return false; }
   bool checks_invariants() const override { return has_invariants; }
   history::Recorder& history() override { return *this; }
-  node::Duty& duty(NodeId /*node*/) override { return duty_; }
+  node::Duty& duty(NodeId node) override { return duties_[node]; }
   node::KnownMap& known_map() override { return known_map_; }
   node::Counters& counters() override { return counters_; }
   node::Disk* disk() override { return its_disk; }
@@ -124,7 +125,7 @@ class Host final : public node::Host, private history::Recorder {
 
   Life life_;
   Boot boot_;
-  node::Duty duty_;
+  std::map<NodeId, node::Duty> duties_;
   node::KnownMap known_map_;
   node::Turns turns_;
   node::Counters counters_;

@@ -103,6 +103,63 @@ class Heirs : public testing::Test {
   fake::Stage stage{pool()};
 };
 
+/// Upper-0 drains just after the others have lost their paths to site-0.
+class UnreachedSite : public Heirs {
+ protected:
+  static constexpr NodeId kLeaving = NodeId::upper(0);
+  static constexpr NodeId kSite = NodeId::site(0);
+
+  UnreachedSite() {
+    start_sites();
+    stage.run_for(millis(300));
+    stage.passes = [](const fake::Packet& packet, NodeId to) {
+      return packet.envelope.from != kSite || to.kind() != NodeKind::kUpper || to == kLeaving;
+    };
+    for (int upper = 0; upper < kUppers; ++upper)
+      stage.host(NodeId::upper(upper)).duty(kLeaving).set_leaving(true);
+  }
+
+  bool has_left() { return stage.host(kLeaving).duty(kLeaving).has_left(); }
+  void expect_it_never_leaves_within(Nanos span) {
+    for (const Nanos end = stage.now() + span; stage.now() < end; stage.run_for(kSlotTime))
+      ASSERT_FALSE(has_left());
+  }
+  void expect_it_to_have_the_site() {
+    EXPECT_EQ(storage.claimants[0], &applications[0]);
+    EXPECT_EQ(stage.counter(kLeaving, Counter::awaited_site), 1);
+    EXPECT_FALSE(has_left());
+  }
+};
+
+TEST_F(UnreachedSite, IsNotTakenOnAnAnswerFromBeforeTheDrain) {
+  expect_it_never_leaves_within(millis(1500));
+  expect_it_to_have_the_site();
+  EXPECT_EQ(applications[1].claims[0] + applications[2].claims[0], 0);
+}
+
+TEST_F(UnreachedSite, IsTakenBackAfterAStallOfTheDrainingNode) {
+  stage.run_for(millis(300));
+  stage.stall(kLeaving, stage.now() + millis(60));
+  expect_it_never_leaves_within(millis(1500));
+  expect_it_to_have_the_site();
+}
+
+TEST_F(UnreachedSite, IsTakenBackAfterAStallOfItsOwn) {
+  stage.run_for(millis(300));
+  stage.stall(kSite, stage.now() + millis(400));
+  expect_it_never_leaves_within(millis(1800));
+  expect_it_to_have_the_site();
+}
+
+TEST_F(UnreachedSite, HoldsUpNoDrainWhileItIsDownAndIsTakenBackIfThatNodeStillRuns) {
+  stage.kill(kSite);
+  stage.run_for(millis(1100));
+  EXPECT_TRUE(has_left());
+  stage.start(kSite);
+  stage.run_for(millis(1000));
+  expect_it_to_have_the_site();
+}
+
 TEST_F(Heirs, ADeadNodesSiteIsTakenOnceAnErrorHasPassed) {
   for (SharingApplication& application : applications) application.broken = {0};
   kill(0);

@@ -31,6 +31,7 @@ inline constexpr std::array kLatencyBounds = {micros(250),  micros(500),  micros
   X(state_unsaved, "1 if its state folder had no room, so that a crash is as a reboot now")             \
   X(draining, "server, site or upper: 1 if it is handing over its work now")                            \
   X(out_of_service, "server, site or upper: 1 if it has drained and can be stopped now")                \
+  X(awaited_site, "server or upper: 1 more than the first site whose word it waits for, or 0, now")     \
   X(map_version, "the version of the pool map that the node follows now")                               \
   X(map_unreachable, "1 if the pool map cannot be read or written now")                                 \
   X(clock_offset_ns, "how far the host's clock is ahead of its peers', in nanoseconds, now")            \

@@ -10,16 +10,20 @@ constexpr Slot kNoticeTicks = 8;
 
 }  // namespace
 
-Drain::Drain(protocol::Context& context, Peers& peers, Sites& sites, Store& store)
+Drain::Drain(protocol::Context& context, Peers& peers, Sites& sites, Store& store, Relayer& relayer,
+             std::span<SiteWait> waits)
     : context_(context),
       peers_(peers),
       sites_(sites),
       store_(store),
       duty_(context.host.duty(context.self)),
-      handover_(context, peers, sites, store) {
+      handover_(context, peers, sites, store),
+      rolls_(context, relayer),
+      waits_(waits) {
   // A new life takes every step again: it holds nothing, but may be all that its partner has to copy to.
   duty_.report_left(0);
   enter(duty_.is_leaving() ? Step::kSheddingSites : Step::kServing);
+  await_sites(false);
 }
 
 void Drain::enter(Step step) {
@@ -43,41 +47,46 @@ bool Drain::was_named() {
   return std::exchange(plans_seen_, sum) != sum;
 }
 
-bool Drain::has_other_pair() const {
-  NodeId first;
-  for (const NodeId server : peers_.contacts()) {
-    if (!peers_.is_reachable(server) || !peers_.is_in_service(server)) continue;
-    if (!first) first = server;
-    if (server != first && context_.settings.apart(first, server)) return true;
+std::optional<int> Drain::first_stayer() const {
+  std::optional<int> first;
+  for (const Site& site : sites_.all()) {
+    if (site.planned > slot_at(context_.now) - context_.timing.open_slots)
+      first = std::min(site.index, first.value_or(site.index));
   }
-  return false;
+  return first;
 }
 
-// Such a site hears nothing, or is at fault.
-void Drain::watch_stayers() {
-  if (step_ == Step::kServing || (step_ != Step::kLeft && !has_other_pair())) {
-    stayed_ticks_ = 0;
-  } else if (step_ != Step::kLeft && ++stayed_ticks_ == kPatienceTicks) {
-    for (const Site& site : sites_.all()) {
-      if (site.planned < slot_at(context_.now) - kPatienceTicks / 2) continue;
-      context_.host.log(true, context_.self.name() + " drains without waiting any longer for " +
-                                  NodeId::site(site.index).name() + ", which does not move to other servers");
-    }
+bool Drain::await_sites(bool all_have_left) {
+  const bool is_draining = step_ != Step::kServing;
+  const std::optional<int> own = is_draining && !all_have_left ? first_stayer() : rolls_.first_awaited();
+  SiteWait& said = waits_[context_.shard];
+  // They share a cache line, and seldom change.
+  if (const int site = own.value_or(SiteWait::kNone); said.site != site) said.site = site;
+  if (const bool is_released = all_have_left && !own; said.is_released != is_released)
+    said.is_released = is_released;
+  if (context_.shard == 0) {
+    int first = SiteWait::kNone;
+    for (const SiteWait& wait : waits_) first = std::min<int>(first, wait.site);
+    awaited_.tick(first == SiteWait::kNone ? std::nullopt : std::optional(first), is_draining);
   }
+  return all_have_left && std::ranges::all_of(waits_, &SiteWait::is_released);
 }
 
 void Drain::tick() {
   advance();
-  watch_stayers();
   using Stage = Liveness::Stage;
   peers_.host().set_stage(context_.shard, step_ == Step::kLeft          ? Stage::kLeft
                                           : step_ == Step::kHandingOver ? Stage::kRetiring
                                                                         : Stage::kServing);
   const bool all_have_left = peers_.host().stage() == Stage::kLeft;
-  context_.counters.set(node::Counter::draining, step_ != Step::kServing && !all_have_left ? 1 : 0);
-  context_.counters.set(node::Counter::out_of_service, all_have_left ? 1 : 0);
+  rolls_.tick(all_have_left             ? RollWatch::Stage::kLeft
+              : step_ != Step::kServing ? RollWatch::Stage::kDraining
+                                        : RollWatch::Stage::kServing);
+  const bool is_done = await_sites(all_have_left);
+  context_.counters.set(node::Counter::draining, step_ != Step::kServing && !is_done ? 1 : 0);
+  context_.counters.set(node::Counter::out_of_service, is_done ? 1 : 0);
   // It cannot have handed over what it could not read, and a drained server may be removed without --force.
-  if (all_have_left && !store_.has_unread_spool()) duty_.report_left(order_);
+  if (is_done && !store_.has_unread_spool()) duty_.report_left(order_);
 }
 
 void Drain::advance() {
@@ -103,6 +112,11 @@ void Drain::on_question(NodeId from, const protocol::Question& question) {
   if (step_ != Step::kHandingOver && store_.vouches_for(question.block)) {
     peers_.to(from).add(protocol::Answer{question.block, question.round});
   }
+}
+
+bool Drain::on_roll_answers(NodeId from, Bytes payload) {
+  return protocol::for_each_entry<protocol::RollAnswer>(
+      payload, [&](const protocol::RollAnswer& answer) { return rolls_.on_answer(from, answer); });
 }
 
 }  // namespace ranpool::server
