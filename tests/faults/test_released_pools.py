@@ -39,7 +39,7 @@ def start(pool: Pool) -> None:
 
 class ReleasedPools(FaultTest):
     def test_pool_that_071_stopped_goes_on_without_a_page(self) -> None:
-        pool = self.use(Pool(servers=4, sites=2, uppers=2, etcd=True))
+        pool = self.use(Pool(servers=4, sites=2, uppers=2, etcd=True, init=False))
         for upper in pool.uppers:
             upper.turn(shared=ROOT / "shared")
         unpack(pool, "stopped-pool")
@@ -55,7 +55,7 @@ class ReleasedPools(FaultTest):
         self.play_crashed(lost="spools")
 
     def play_crashed(self, lost: str) -> None:
-        pool = self.use(Pool(one_host=True))
+        pool = self.use(Pool(one_host=True, init=False))
         unpack(pool, "crashed-pool")
         if lost == "spools":
             shutil.rmtree(pool.folder / "spool")
