@@ -124,11 +124,12 @@ class UnprovenExceptions(FaultTest):
         pool.start()
         expect_no_silent_loss(pool)
 
-    @open_bug("L844")
     def test_all_disks_are_lost_together_with_the_store(self) -> None:
         pool = self.serving(Pool())
+        assert pool.etcd
         pool.leave_blocks_waiting()
         pool.destroy(*pool.nodes)
+        pool.etcd.restore(None)
         pool.upper.may_exit = True
         pool.site.turn(load=0.3)
         pool.start()
