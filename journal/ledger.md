@@ -33,7 +33,7 @@ That makes every prefix of the calls a ledger that can be started from, with no 
 
 ## Wrong guesses
 
-- **That an erased entry could stay with the application until its key was used again.** The first test of a full ledger showed otherwise. A user's early spans could come back after a restart without its end, and `deliver` would repeat. Entries are now erased at once, lowest first, behind their floor.
+- **That an erased entry could stay with the application until its key was used again.** The first test of a full ledger showed otherwise. A user's early spans could come back after a restart without its end, and `deliver` would repeat. Entries were then erased at once, lowest first, behind their floor. Now [none is](growing-ledger.md).
 - **That only the site's echo need move a roll.** A site that has lost power echoes nothing, so the documented rolling restart paged for it. Moving the roll by a census was considered. It needs each of the tail's copies shown in two domains between two restarts, which is the closing of views again.
   A drain already proves that: the server has handed all that it held to two others. So the roll follows drains. It does so only if the upper node heard that server within 500 ms of the map's word, or a crash before the drain could hide behind it.
   A map in a file is read five times a second, and a scenario's `drain` event never reaches it. So a server that has drained also tells the upper nodes itself, and its next boot takes its place in the roll.
@@ -80,7 +80,7 @@ So `deliver` is in order and exactly once, and no copy is ever dropped. After cr
 
 A stream waits for a missing block until neither the site nor any server can supply it, and then names a *gap*. One silent failure domain is waited for only for 100 ms. Two are waited for until one answers or is removed with `--force`.
 A block that turns up afterwards is recovered. It is flagged `in_doubt` unless a mark vouches for it, and `may_repeat` if the ledger cannot tell whether the application has had it. That takes a site's state that was rolled back or cloned, cursors that were imported, or a ledger that was full.
-A site's ledger has about one entry for each place and run, and one for each block that came in doubt or late. Beyond 65,536 it forgets a place's lowest numbers.
+A site's ledger has about one entry for each place and run, and one for each block that came in doubt or late. Beyond 65,536 it forgot a place's lowest numbers, [until the bound went](growing-ledger.md).
 
 ### The alarm
 

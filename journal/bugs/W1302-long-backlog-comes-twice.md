@@ -8,8 +8,8 @@
 
 **Cause.** Each block in doubt took an entry of the ledger, for its digest. Beyond 65,536 the lowest were erased.
 
-**Fix.** A full ledger first joins a run's consecutive digests into one span. That still lists each copy. Only another run's copy of such a block can no longer be recognised, as before. A ledger that is full of other spans still forgets its lowest numbers, which is [W1304](W1304-full-ledger-forgets-ended-users.md).
+**Fix.** At first a full ledger joined a run's consecutive digests into one span. That went with [the ledger's bound](../growing-ledger.md).
 
 **Test.** `upper.Runs.ABacklogInDoubtComesOnceHoweverLongItIs`.
 
-**Cost.** None until a ledger is full.
+**Cost.** Each block in doubt keeps its entry of 64 bytes.

@@ -1,22 +1,15 @@
-# W1304: a full ledger forgets blocks, and an old copy then comes again
+# W1304: a full ledger forgot blocks, and an old copy then came again
 
-**Status:** open
+**Status:** mended
 
 **Found by** the model that mended W1302.
 
-**How it showed.** In a staged test. It takes more spans than a site's ledger has entries, 65,536 by default, and then a copy from before them, as from an old spool. The block is flagged as one that may repeat.
+**How it showed.** First in a staged test, with more spans than a ledger's 65,536 entries and then a copy from before them. Later it showed by crashes alone: after 20 of a site with 4,096 places, a server's crash handed thousands of synced blocks over again, flagged as possible repeats.
 
-**Cause.** The ledger's size is bounded, and a copy below its floor is not known to have come.
+**Cause.** The ledger's size was bounded, and a copy below its floor was not known to have come. Each reboot of a site also took an entry for every place, even an idle one.
 
-**Fix.** None was built, and no ledger of bounded size can have one. Take more sets of delivered copies than the ledger has states. Two of them share a state, and some copy is in only one. When that copy turns up, it must be handed over in one history, and must not in the other. The flag says just that.
+**Fix.** The ledger has [no bound](../growing-ledger.md), and idle places add nothing. An application with a fixed `most_entries` gets a ticket at half, and its node stops when it is full.
 
-| Option | Why not |
-| --- | --- |
-| Drop the copy, or leave it with its holders | An acknowledged block of a second host of the site would never come |
-| Refuse blocks in place of forgetting | Each restart of a site adds a span for each busy place. So every site would at last stop for good |
-| Forget only once every server has said that it holds no such copy | One dead server would stop the site, and an old disk could still bring one back |
-| Let the ledger grow without end | `most_entries` promises an application its bound |
+No ledger of bounded size that never stops can be right, as a second model confirmed. Take more sets of delivered copies than it has states. Two of them share a state, and some copy is in only one. When that copy turns up, it must be handed over in one history, and must not in the other.
 
-**Test.** `upper.Runs.AFullLedgerRepeatsNoBlock`, which is marked.
-
-**A second model's verdict: the proof holds** for a ledger of bounded size that never stops its site. It does not show that this ledger forgets as late as it could.
+**Tests.** `upper.Runs.ALongLedgerRepeatsNoBlock`, `upper.Growth.*`, `faults.old_spool_repeats_nothing_after_many_reboots_of_a_big_site` and `faults.full_ledger_warns_and_then_stops_its_node_and_loses_nothing`.

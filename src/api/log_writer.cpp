@@ -49,6 +49,8 @@ class Ledgers {
     return sites;
   }
 
+  std::uint64_t bytes() const { return entries_.size() * sizeof(upper::Entry); }
+
   /// Returns the program's checkpoint.
   Bytes load(Bytes body) {
     const auto snapshot = take_from<Snapshot>(body);
@@ -145,6 +147,7 @@ class LogWriter::Open {
     if (!has_resumed()) return unplayed_.add(body);
     if (const std::optional<Record> record = ledgers_.play(body)) receiver().take(*record);
   }
+  std::uint64_t ledger_bytes() const { return ledgers_.bytes(); }
   void checkpoint() {
     if (has_resumed()) ledgers_.save(log_, receiver().checkpoint());
   }
@@ -304,7 +307,9 @@ void LogWriter::serve(Log& log, const std::function<Receiver&()>& receiver) {
     synced_calls_ = calls;
     lock.unlock();
     batch.for_each([&](Bytes body) { open.play(body); });
-    if (is_last || log.appended() > checkpoint_bytes_) open.checkpoint();
+    // A checkpoint writes the ledgers whole, and they may outgrow the log.
+    if (is_last || log.appended() > std::max<std::uint64_t>(checkpoint_bytes_, open.ledger_bytes()))
+      open.checkpoint();
     // Not on `wake_`, which each slot's calls would end.
     if (!is_last) std::this_thread::sleep_until(next_sync);
   }

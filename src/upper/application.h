@@ -105,7 +105,6 @@ class Sender {
 /// in their order. A call has a default only if leaving it alone can lose nothing and hide no loss.
 class Application : public Sender {
  public:
-  static constexpr std::size_t kUsualEntries = 65'536;
   static constexpr std::size_t kEntriesAsNeeded = SIZE_MAX;
 
   /// From now on the site's storage takes no write of an earlier claimant, and none of this one once another
@@ -127,10 +126,10 @@ class Application : public Sender {
   /// Until then the start may be refused, so undo and replay nothing: only `note` is called. Asked once a
   /// slot after each claim, until the application is ready for the site's blocks.
   virtual bool resume(int /*site*/) { return true; }
-  /// How many entries a site may have, and at least 16 for each place and 1,024. Asked at start. Beyond that
-  /// the oldest are erased, and a copy of their blocks that turns up is `recovered` as one that may repeat.
-  /// The default is enough for 4,096 places. With kEntriesAsNeeded the pool chooses, by the site's size.
-  virtual std::size_t most_entries() const { return kUsualEntries; }
+  /// How many entries a site may have. Asked at start. A ledger forgets no block, so it grows: by up to two
+  /// entries for each busy place when its site restarts, and one for each block that comes in doubt or late.
+  /// Beyond half of a fixed number the node raises a ticket. At all of it the run throws, and loses nothing.
+  virtual std::size_t most_entries() const { return kEntriesAsNeeded; }
 
   /// The user's next block. Its device has had it acknowledged, and it comes in order and exactly once.
   virtual void deliver(const Block& block, const Entry& entry, Nanos now) = 0;

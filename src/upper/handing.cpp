@@ -100,8 +100,7 @@ void Handing::tell(const protocol::Confirm& confirm, const Holders& holders) {
   for (const NodeId holder : holders) {
     if (!holder) continue;
     RANPOOL_INVARIANT(context_, "a copy is freed only once its entry is synced",
-                      ledger_.listing(confirm.block) == Ledger::Listing::kSynced ||
-                          ledger_.is_below_floor(confirm.block.block()));
+                      ledger_.listing(confirm.block) == Ledger::Listing::kSynced);
     servers_.to(holder, ledger_.site()).add(confirm);
   }
 }

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "base/error.h"
 #include "protocol/tenure_messages.h"
 
@@ -12,18 +10,43 @@ namespace ranpool::upper {
 using Kind = Span::Kind;
 using protocol::PlantedBug;
 
+namespace {
+
+/// The last that is no vacancy, if it is an end.
+const SpanList::Item* end_before_vacancies(std::span<const SpanList::Item> items) {
+  const auto last = std::find_if(items.rbegin(), items.rend(),
+                                 [](const SpanList::Item& item) { return item.line.kind != Kind::kVacant; });
+  return last != items.rend() && last->line.kind == Kind::kEnd ? &*last : nullptr;
+}
+
+}  // namespace
+
 std::size_t Ledger::room_in(const Application& application, const protocol::Settings& settings) {
-  constexpr std::size_t kBesidePlaces = 1024;
   const auto places = static_cast<std::size_t>(settings.users_per_site());
-  const std::size_t enough = 16 * places + kBesidePlaces;
   const std::size_t most = application.most_entries();
-  if (most == Application::kEntriesAsNeeded) return std::max(enough, Application::kUsualEntries);
-  // A place's floor and its last span are never erased.
-  if (most < 2 * places + kMostRuns + settings.servers / RollPart::kServers + 6) {
-    throw InputError(fmt::format("the application's most_entries is {}, and a site of {} places needs {}",
-                                 most, places, enough));
+  // For one restart of the site.
+  const std::size_t least = 2 * places + kMostRuns + settings.servers / RollPart::kServers + 6;
+  if (most < least) {
+    throw InputError(
+        fmt::format("the application's most_entries is {}, and a site of {} places needs at least {}", most,
+                    places, least));
   }
-  return most;
+  return std::min<std::size_t>(most, std::numeric_limits<Key>::max());
+}
+
+template <typename Visit>
+void Ledger::for_each_range(UserId user, Seq first, Seq next, Visit visit) const {
+  for (const SpanList::Item& item : place(user).ranges.near(first, next)) {
+    if (item.line.next > first || item.line.first == first) visit(item.line, item.key);
+  }
+}
+
+template <typename Visit>
+void Ledger::for_each_span(UserId user, Seq first, Seq next, Visit visit) const {
+  for_each_range(user, first, next, visit);
+  const auto& digests = place(user).digests;
+  for (auto one = digests.lower_bound(first); one != digests.end() && one->first < next; ++one)
+    visit(one->second.line, one->second.key);
 }
 
 Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries,
@@ -58,6 +81,19 @@ Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<con
         fmt::format("site-{}'s ledger is of another pool or run, whose epoch_ns is {} and not {}", site,
                     head_.epoch, context.settings.epoch));
   }
+  for (SpansOfPlace& its : places_) its.ranges.sort();
+  count_entries();
+}
+
+void Ledger::leave_gauges() {
+  entries_.set(0);
+  is_half_full_.set(0);
+}
+
+void Ledger::count_entries() {
+  const std::size_t entries = synced_.size() - free_keys_.size();
+  entries_.set(static_cast<std::int64_t>(entries));
+  is_half_full_.set(entries > most_entries_ / 2 ? 1 : 0);
 }
 
 void Ledger::load(Key key, const Line& line) {
@@ -86,120 +122,37 @@ void Ledger::load(Key key, const Line& line) {
                     "carriers or users",
                     site_, span.user));
   } else {
-    keep({span, key});
+    SpansOfPlace& its = place(span.user);
+    if (span.kind == Kind::kFloor) {
+      its.floor = span.next;
+      its.trusted = span.first;
+      its.floor_key = key;
+    } else if (span.has_digest()) {
+      its.digests.emplace(span.first, Keyed<Span>{span, key});
+    } else {
+      its.ranges.append(span, key);
+    }
+    if (span.is_missing) with_missing_.insert(span.user);
     synced_[key].next = span.next;
   }
 }
 
-void Ledger::keep(const Keyed<Span>& span) {
-  SpansOfPlace& its = place(span.line.user);
-  if (span.line.kind == Kind::kFloor) {
-    its.floor = span.line.next;
-    its.trusted = span.line.first;
-    its.floor_key = span.key;
-  } else if (span.line.has_digest()) {
-    its.digests.emplace(span.line.first, span);
-  } else {
-    its.ranges.push_back(span);
-  }
-}
-
 Ledger::Key Ledger::take_key() {
-  if (free_keys_.empty() && synced_.size() < most_entries_) {
+  if (free_keys_.empty()) {
+    if (synced_.size() >= most_entries_) {
+      throw InputError(
+          fmt::format("site-{}'s ledger has filled the application's most_entries, which is {}. Nothing is "
+                      "lost. Raise it, and start the node again",
+                      site_, most_entries_));
+    }
     free_keys_.push_back(static_cast<Key>(synced_.size()));
     synced_.emplace_back();
   }
-  while (free_keys_.empty()) make_room();
   const Key key = free_keys_.back();
   free_keys_.pop_back();
   synced_[key] = {calls_.last() + 1, 0};
+  count_entries();
   return key;
-}
-
-// A search reads every place, so in a big site it must free more than one place's keys.
-void Ledger::make_room() {
-  std::vector<SpansOfPlace*> fullest;
-  for (SpansOfPlace& its : places_) {
-    if (its.size() >= 2) fullest.push_back(&its);
-  }
-  if (fullest.empty()) throw InputError("the application's most_entries is too low for a site of this pool");
-  const auto last = fullest.begin() + std::min(std::ssize(fullest), std::ssize(places_) / 256 + 1);
-  std::ranges::partial_sort(fullest, last, {},
-                            [](const SpansOfPlace* its) { return std::pair(~its->size(), its); });
-  std::for_each(fullest.begin(), last, [&](SpansOfPlace* its) { erase_lowest(*its); });
-}
-
-// The floor goes first, and a user's last span last, so that no cursor goes back if the host fails meanwhile.
-void Ledger::erase_lowest(SpansOfPlace& its) {
-  constexpr std::size_t kMostAtOnce = 256;
-  std::vector<std::pair<Seq, Key>> lowest;
-  for (const auto& [span, key] : its.ranges) lowest.emplace_back(span.next, key);
-  for (const auto& [seq, digest] : its.digests) lowest.emplace_back(digest.line.next, digest.key);
-  const std::size_t count = std::min(lowest.size() / 2, kMostAtOnce);
-  std::partial_sort(lowest.begin(), lowest.begin() + static_cast<std::ptrdiff_t>(count), lowest.end());
-  lowest.resize(count);
-  const std::pair last = lowest.back();
-  if (fold_digests(its, last.first)) return;
-  const auto is_erased = [&](const Keyed<Span>& span) { return std::pair(span.line.next, span.key) <= last; };
-  std::erase_if(its.ranges, is_erased);
-  std::erase_if(its.digests, [&](const auto& digest) { return is_erased(digest.second); });
-
-  if (!its.floor_key) its.floor_key = lowest.front().second;
-  its.floor = std::max(its.floor, last.first);
-  write_floor(its, *its.floor_key);
-  for (const auto& [next, key] : lowest) {
-    if (key != its.floor_key) free_key(key);
-  }
-}
-
-// A whole backlog may come in doubt. Without its digests, the ledger still lists each of its copies.
-bool Ledger::fold_digests(SpansOfPlace& its, Seq most) {
-  const auto continues = [most](const Span& span, const Span& last) {
-    return span.kind == Kind::kDigest && span.next <= most && span.run == last.run &&
-           span.origin == last.origin && (last.kind == Kind::kDigest || last.kind == Kind::kTaken);
-  };
-  const auto next_of = [&](const Span& last) {
-    const auto [first, end] = its.digests.equal_range(last.next);
-    const auto found =
-        std::find_if(first, end, [&](const auto& one) { return continues(one.second.line, last); });
-    return found == end ? its.digests.end() : found;
-  };
-  const auto is_continued = [&](const Keyed<Span>& span) { return next_of(span.line) != its.digests.end(); };
-  auto range = std::ranges::find_if(its.ranges, is_continued);
-  if (range == its.ranges.end()) {
-    const auto first =
-        std::ranges::find_if(its.digests, [&](const auto& one) { return is_continued(one.second); });
-    if (first == its.digests.end()) return false;
-    range = its.ranges.insert(its.ranges.begin(), its.digests.extract(first).mapped());
-  }
-  range->line.kind = Kind::kTaken;
-  range->line.digest = 0;
-  std::vector<Key> folded;
-  while (is_continued(*range)) {
-    const auto [span, key] = its.digests.extract(next_of(range->line)).mapped();
-    range->line.next = span.next;
-    folded.push_back(key);
-    // Each copy is synced with its own call, as it would have been.
-    if (synced_[key].next == span.next) {
-      synced_[range->key] = {synced_[range->key].began, span.next, synced_[key].call};
-    } else {
-      std::ranges::lower_bound(unsynced_, synced_[key].began, {}, &Unsynced::call)->key = range->key;
-    }
-  }
-  write(range->key, range->line);
-  for (const Key key : folded) free_key(key);
-  return true;
-}
-
-void Ledger::free_key(Key key) {
-  calls_.add();
-  calls_.application().note({static_cast<std::uint32_t>(site_), key}, context_.now);
-  free_keys_.push_back(key);
-}
-
-void Ledger::write_floor(const SpansOfPlace& its, Key key) {
-  const auto user = static_cast<UserId>(first_user_ + (&its - places_.data()));
-  write(key, Span{.kind = Kind::kFloor, .user = user, .first = its.trusted, .next = its.floor});
 }
 
 void Ledger::write(Key key, const Line& line) {
@@ -223,8 +176,8 @@ void Ledger::note_behind(Head::Behind how) {
 
 void Ledger::note_lacking(const protocol::CopyId& copy) {
   bool is_known = false;
-  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
-    is_known |= kept.line.kind == Kind::kForgone && kept.line.run == copy.run;
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Span& span, Key /*key*/) {
+    is_known |= span.kind == Kind::kForgone && span.run == copy.run;
   });
   if (is_known) return;
   // First, so that no prefix of the ledger has the span without its page.
@@ -265,7 +218,7 @@ std::vector<Span> Ledger::spans() const {
   for (UserId user = first_user_; user < end_user(); ++user) {
     if (const Seq floor = place(user).floor; floor != 0)
       all.push_back({.kind = Kind::kFloor, .user = user, .next = floor});
-    for (const auto& range : place(user).ranges) all.push_back(range.line);
+    for (const auto& range : place(user).ranges.items()) all.push_back(range.line);
     for (const auto& [seq, digest] : place(user).digests) all.push_back(digest.line);
   }
   return all;
@@ -319,14 +272,16 @@ void Ledger::set_run(Run run) {
 
 void Ledger::trust_imported() {
   if (runs_.size() != 1 || !runs_.contains(0)) return;
-  for (SpansOfPlace& its : places_) {
+  for (UserId user = first_user_; user < end_user(); ++user) {
+    SpansOfPlace& its = place(user);
     // The lowest, since a user that was set aside may have blocks to come.
     std::optional<Seq> cursor;
-    for (const auto& [span, key] : its.ranges) {
-      if (span.kind == Kind::kImported) cursor = std::min(cursor.value_or(span.next), span.next);
+    for (const SpanList::Item& item : its.ranges.items()) {
+      if (item.line.kind == Kind::kImported)
+        cursor = std::min(cursor.value_or(item.line.next), item.line.next);
     }
     if (cursor && its.floor_key && std::exchange(its.trusted, *cursor) != *cursor)
-      write_floor(its, *its.floor_key);
+      write(*its.floor_key, Span{.kind = Kind::kFloor, .user = user, .first = *cursor, .next = its.floor});
   }
 }
 
@@ -351,28 +306,65 @@ void Ledger::set_roll(const std::vector<BootTag>& roll) {
   roll_ = roll;
 }
 
-Entry Ledger::add(const Span& span) {
-  const auto is_continued = [&](const Keyed<Span>& other) {
-    const Span& last = other.line;
-    if (last.next != span.first || !span.moves_cursor()) return false;
-    if (last.kind == Kind::kVacant) return !span.has_digest();
+const SpanList::Item* Ledger::continued_by(const Span& span) const {
+  const auto is_continued = [&](const SpanList::Item& item) {
+    const Span& last = item.line;
+    if (last.next != span.first) return false;
+    if (last.kind == Kind::kVacant) return true;
     // An empty one only names a new user's origin, and the last user's span would swallow that.
     if (span.next == span.first) return false;
     return last.is_run_of_copies() && span.is_run_of_copies() && last.run == span.run &&
            last.origin == span.origin;
   };
-  auto& ranges = place(span.user).ranges;
-  const auto last = std::find_if(ranges.rbegin(), ranges.rend(), is_continued);
+  if (!span.moves_cursor() || span.has_digest()) return nullptr;
+  const auto near = place(span.user).ranges.near(span.first, span.first + 1);
+  const auto last = std::find_if(near.rbegin(), near.rend(), is_continued);
+  return last == near.rend() ? nullptr : &*last;
+}
+
+// A rebooted site's places all get one generation, so most skip some. Nobody had those, unless the ledger is
+// behind. Below the base, Places lists each user that it learns of.
+const SpanList::Item* Ledger::end_before(const Span& span) const {
+  if (span.kind != Kind::kEnd || count_of(span.first) > 0 || generation_of(span.first) >= head_.base ||
+      head_.behind != Head::Behind::kNo)
+    return nullptr;
+  const SpansOfPlace& its = place(span.user);
+  const auto below = its.ranges.below(span.first);
+  const SpanList::Item* end = end_before_vacancies(below);
+  if (end == nullptr || below.back().line.first >= end->line.next) return nullptr;
+  const auto digest = its.digests.lower_bound(end->line.next);
+  return digest == its.digests.end() || digest->first >= span.first ? end : nullptr;
+}
+
+// The end of an idle user leaves its vacancy behind, which says nothing any more.
+Ledger::Key Ledger::take_key_of(SpanList& ranges) {
+  const SpanList::Item* end = end_before_vacancies(ranges.items());
+  if (end == nullptr || end == &ranges.items().back() || end[1].line.first >= end->line.next)
+    return take_key();
+  const Key key = end[1].key;
+  ranges.erase(end[1]);
+  synced_[key] = {calls_.last() + 1, 0};
+  return key;
+}
+
+Entry Ledger::add(const Span& span) {
+  SpansOfPlace& its = place(span.user);
   Keyed<Span> kept{span};
-  if (last == ranges.rend()) {
-    kept.key = take_key();
-    keep(kept);
-  } else {
+  const SpanList::Item* last = end_before(span);
+  if (last == nullptr) last = continued_by(span);
+  if (last != nullptr) {
     if (last->line.kind == Kind::kTaken) kept.line.kind = Kind::kTaken;
     kept.line.first = last->line.first;
     kept.key = last->key;
-    *last = kept;
+    its.ranges.replace(*last, kept.line);
+  } else if (span.has_digest()) {
+    kept.key = take_key();
+    its.digests.emplace(span.first, kept);
+  } else {
+    kept.key = take_key_of(its.ranges);
+    its.ranges.insert(span, kept.key);
   }
+  if (span.is_missing) with_missing_.insert(span.user);
   unsynced_.push_back({calls_.add(), kept.key, span.next});
   return entry_of(site_, kept.key, kept.line);
 }
@@ -384,45 +376,36 @@ void Ledger::follow_syncs() {
   }
 }
 
-template <typename Visit>
-void Ledger::for_each_span(UserId user, Seq first, Seq next, Visit visit) const {
-  const SpansOfPlace& its = place(user);
-  for (const auto& range : its.ranges) {
-    if (range.line.first < next && (range.line.next > first || range.line.first == first)) visit(range);
-  }
-  for (auto one = its.digests.lower_bound(first); one != its.digests.end() && one->first < next; ++one)
-    visit(one->second);
-}
-
 Ledger::Listing Ledger::listing(const protocol::CopyId& copy) const {
   if (copy.run == 0 && copy.seq < place(copy.user).trusted) return Listing::kSynced;
   Listing best = Listing::kAbsent;
-  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
-    if (kept.line.lists(copy.run, copy.seq))
-      best = std::max(best, copy.seq < synced_[kept.key].next ? Listing::kSynced : Listing::kUnsynced);
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Span& span, Key key) {
+    if (span.lists(copy.run, copy.seq))
+      best = std::max(best, copy.seq < synced_[key].next ? Listing::kSynced : Listing::kUnsynced);
   });
   return best;
 }
 
 bool Ledger::is_unacked(const protocol::CopyId& copy) const {
-  return std::ranges::any_of(place(copy.user).ranges, [&](const Keyed<Span>& kept) {
-    return kept.line.kind == Kind::kUnacked && kept.line.lists(copy.run, copy.seq);
+  bool is = false;
+  for_each_range(copy.user, copy.seq, copy.seq + 1, [&](const Span& span, Key /*key*/) {
+    is |= span.kind == Kind::kUnacked && span.lists(copy.run, copy.seq);
   });
+  return is;
 }
 
 Calls::Number Ledger::call_of(const protocol::CopyId& copy) const {
   Calls::Number call = 0;
-  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
-    const Synced& synced = synced_[kept.key];
-    if (kept.line.lists(copy.run, copy.seq) && synced.next == copy.seq + 1) call = synced.call;
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Span& span, Key key) {
+    const Synced& synced = synced_[key];
+    if (span.lists(copy.run, copy.seq) && synced.next == copy.seq + 1) call = synced.call;
   });
   return call;
 }
 
 Ledger::Match Ledger::match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const {
   Match found{.may_repeat = is_below_floor(copy.block())};
-  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
-    const Span& span = kept.line;
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Span& span, Key /*key*/) {
     if (!span.has(copy.seq)) return;
     found.is_gap |= span.is_gap();
     found.is_marked |= span.is_marked && span.run == copy.run;
@@ -437,29 +420,31 @@ Ledger::Match Ledger::match(const protocol::CopyId& copy, RunId origin, std::uin
 bool Ledger::is_accounted_for(const protocol::BlockId& block) const {
   // A gap that no mark had passed was counted as no loss.
   bool is_counted = false;
-  for_each_span(block.user, block.seq, block.seq + 1, [&](const Keyed<Span>& kept) {
-    is_counted |= kept.line.is_gap() && kept.line.is_marked && kept.line.has(block.seq);
+  for_each_span(block.user, block.seq, block.seq + 1, [&](const Span& span, Key /*key*/) {
+    is_counted |= span.is_gap() && span.is_marked && span.has(block.seq);
   });
   return is_counted || is_below_floor(block);
 }
 
 bool Ledger::has_lost_before(const protocol::BlockId& block) const {
   bool has = false;
-  for_each_span(block.user, first_seq(generation_of(block.seq)), block.seq,
-                [&](const Keyed<Span>& kept) { has |= kept.line.is_gap() && kept.line.is_marked; });
+  for_each_range(block.user, first_seq(generation_of(block.seq)), block.seq,
+                 [&](const Span& span, Key /*key*/) { has |= span.is_gap() && span.is_marked; });
   return has;
 }
 
 std::optional<Ledger::Standing> Ledger::standing(UserId user, Generation generation) const {
   const Seq end = first_seq(generation + 1);
   Standing its{.cursor = first_seq(generation)};
-  for_each_span(user, its.cursor, end, [&](const Keyed<Span>& kept) {
-    const Span& span = kept.line;
+  const auto follow = [&](const Span& span, Key /*key*/) {
     if (!span.moves_cursor()) return;
     its.cursor = std::max(its.cursor, span.next);
     its.is_listed = true;
     if (span.kind != Kind::kVacant) its.origin = span.origin;
-  });
+  };
+  for_each_range(user, first_seq(generation), end, follow);
+  // Each late block asks this, and adds a digest.
+  if (its.cursor < end) for_each_span(user, first_seq(generation), end, follow);
   if (!its.is_listed) its.cursor = std::max(its.cursor, place(user).floor);
   return its.cursor < end ? std::optional(its) : std::nullopt;
 }
@@ -468,16 +453,15 @@ bool Ledger::is_next(const protocol::BlockId& block) const {
   std::optional<Seq> cursor;
   const bool is_first = count_of(block.seq) == 0;
   for_each_span(block.user, block.seq - (is_first ? 0 : 1), last_seq_of(block.seq),
-                [&](const Keyed<Span>& kept) {
-                  if (kept.line.moves_cursor()) cursor = std::max(cursor.value_or(0), kept.line.next);
+                [&](const Span& span, Key /*key*/) {
+                  if (span.moves_cursor()) cursor = std::max(cursor.value_or(0), span.next);
                 });
   return cursor ? *cursor == block.seq : is_first || block.seq <= place(block.user).floor;
 }
 
 std::vector<Generation> Ledger::open_generations(UserId user) const {
   std::set<Generation> listed;
-  for_each_span(user, 0, ~Seq{0}, [&](const Keyed<Span>& kept) {
-    const Span& span = kept.line;
+  for_each_span(user, 0, ~Seq{0}, [&](const Span& span, Key /*key*/) {
     if (span.moves_cursor() && (count_of(span.next) > 0 || span.next == span.first))
       listed.insert(generation_of(span.next));
   });
@@ -487,26 +471,26 @@ std::vector<Generation> Ledger::open_generations(UserId user) const {
 
 Generation Ledger::top(UserId user) const {
   const SpansOfPlace& its = place(user);
-  Seq highest = std::max(first_seq(head_.base), its.floor);
-  for (const auto& range : its.ranges) highest = std::max(highest, range.line.next);
+  Seq highest = std::max({first_seq(head_.base), its.floor, its.ranges.reach()});
   if (!its.digests.empty()) highest = std::max(highest, its.digests.rbegin()->first);
   return generation_of(highest);
 }
 
 bool Ledger::has_passed(UserId user, Seq begun, RunId run) const {
   bool has = false;
-  for_each_span(user, first_seq(generation_of(begun)), last_seq_of(begun), [&](const Keyed<Span>& kept) {
-    const Span& span = kept.line;
-    has |= span.kind == Kind::kHole ||
-           (span.moves_cursor() && span.kind != Kind::kGone && span.run != run && span.next > begun);
-  });
+  for_each_span(
+      user, first_seq(generation_of(begun)), last_seq_of(begun), [&](const Span& span, Key /*key*/) {
+        has |= span.kind == Kind::kHole ||
+               (span.moves_cursor() && span.kind != Kind::kGone && span.run != run && span.next > begun);
+      });
   return has;
 }
 
 std::vector<std::pair<Span, std::int64_t>> Ledger::missing() const {
   std::vector<std::pair<Span, std::int64_t>> gaps;
-  for (const SpansOfPlace& its : places_) {
-    for (const auto& [gap, key] : its.ranges) {
+  for (const UserId user : with_missing_) {
+    const SpansOfPlace& its = place(user);
+    for (const auto& [gap, key, reach] : its.ranges.items()) {
       if (!gap.is_missing) continue;
       auto blocks = static_cast<std::int64_t>(gap.next - gap.first);
       for (auto late = its.digests.lower_bound(gap.first);
@@ -519,9 +503,12 @@ std::vector<std::pair<Span, std::int64_t>> Ledger::missing() const {
 }
 
 void Ledger::end_missing(const Span& gap) {
-  for (auto& [span, key] : place(gap.user).ranges) {
+  bool has_more = false;
+  for (auto& [span, key, reach] : place(gap.user).ranges.items()) {
     if (span.first == gap.first && std::exchange(span.is_missing, false)) write(key, span);
+    has_more |= span.is_missing;
   }
+  if (!has_more) with_missing_.erase(gap.user);
 }
 
 }  // namespace ranpool::upper

@@ -2,12 +2,14 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/prefetch.h"
 #include "protocol/messages.h"
 #include "upper/calls.h"
-#include "upper/lines.h"
+#include "upper/share.h"
+#include "upper/span_list.h"
 
 namespace ranpool::upper {
 
@@ -17,7 +19,8 @@ void prefetch_object(const auto& object) {
 }
 
 /// One site's ledger, as the application has it or is about to. Every change goes to the application at once,
-/// and any prefix of the changes is a ledger that can be started from.
+/// and any prefix of the changes is a ledger that can be started from. It forgets no copy, so a change that
+/// the application has no room for throws InputError.
 class Ledger {
  public:
   /// The first two outlive it. Throws InputError if an entry is damaged, or of another pool.
@@ -26,6 +29,9 @@ class Ledger {
 
   /// How many entries each may have. Throws InputError if the application has too little room for any.
   static std::size_t room_in(const Application& application, const protocol::Settings& settings);
+
+  /// Before it is destroyed in a node that runs on.
+  void leave_gauges();
 
   int site() const { return site_; }
   /// Tells this reading of it from any other, as protocol::reader_of.
@@ -89,7 +95,7 @@ class Ledger {
   std::vector<Span> spans() const;
   /// As Places::prefetch.
   void prefetch(UserId user) const {
-    if (const auto& ranges = place(user).ranges; !ranges.empty()) prefetch_object(ranges.back());
+    if (const auto ranges = place(user).ranges.items(); !ranges.empty()) prefetch_object(ranges.back());
   }
   /// Once a slot.
   void follow_syncs();
@@ -110,8 +116,6 @@ class Ledger {
   };
   Match match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const;
 
-  /// Its entry may then have been erased, to make room.
-  bool is_below_floor(const protocol::BlockId& block) const { return block.seq < place(block.user).floor; }
   /// Whether the number lies in a gap of acknowledged blocks, or below the floor.
   bool is_accounted_for(const protocol::BlockId& block) const;
 
@@ -150,12 +154,11 @@ class Ledger {
     Key key = 0;
   };
   struct SpansOfPlace {
-    std::vector<Keyed<Span>> ranges;          ///< in the order made, so the busy one is last
+    SpanList ranges;
     std::multimap<Seq, Keyed<Span>> digests;  ///< by number. A fault can leave thousands
-    Seq floor = 0;
+    Seq floor = 0;                            ///< as in Span::Kind::kFloor
     Seq trusted = 0;  ///< all copies of run 0 below it count as listed. It is the `first` of the floor's span
     std::optional<Key> floor_key;
-    std::size_t size() const { return ranges.size() + digests.size(); }
   };
   /// By key: how far the span is synced.
   struct Synced {
@@ -173,16 +176,20 @@ class Ledger {
   const SpansOfPlace& place(UserId user) const { return places_[user - first_user_]; }
   void load(Key key, const Line& line);
   void set_adopted(const Adopted& adopted);
-  void keep(const Keyed<Span>& span);
   Key take_key();
-  void make_room();
-  void erase_lowest(SpansOfPlace& its);
-  /// Joins the digests that end at `most` or below to the span that they continue. Returns whether any did.
-  bool fold_digests(SpansOfPlace& its, Seq most);
-  void free_key(Key key);
-  void write_floor(const SpansOfPlace& its, Key key);
+  void count_entries();
+  /// The one that the span lengthens, if any.
+  const SpanList::Item* continued_by(const Span& span) const;
+  /// The same for the end of a user that sent nothing: the end before it, if no other user lies between.
+  const SpanList::Item* end_before(const Span& span) const;
+  /// For a new one of that place's ranges.
+  Key take_key_of(SpanList& ranges);
   void write(Key key, const Line& line);
-  /// Calls `visit(keyed span)` for each that reaches into the numbers from `first` up to `next`.
+  bool is_below_floor(const protocol::BlockId& block) const { return block.seq < place(block.user).floor; }
+  /// Calls `visit(span, key)` for each that reaches into the numbers from `first` up to `next`. The first
+  /// leaves out the digests.
+  template <typename Visit>
+  void for_each_range(UserId user, Seq first, Seq next, Visit visit) const;
   template <typename Visit>
   void for_each_span(UserId user, Seq first, Seq next, Visit visit) const;
 
@@ -206,6 +213,9 @@ class Ledger {
   std::vector<Synced> synced_;
   std::vector<Key> free_keys_;
   std::deque<Unsynced> unsynced_;
+  std::set<UserId> with_missing_;  ///< the places that have a gap which `is_missing`
+  Share entries_{context_.counters, node::Counter::ledger_entries};
+  Share is_half_full_{context_.counters, node::Counter::ledgers_half_full};
 };
 
 }  // namespace ranpool::upper

@@ -70,10 +70,10 @@ struct Span {
     kLate,      ///< the same for one that came late, or had come already from another run. It moves no cursor
     kGone,      ///< a gap in a user that still has its site
     kHole,      ///< a gap in one that has not
-    kEnd,       ///< the end of such a user. Like a gap, it lists no copy
+    kEnd,       ///< the end of such a user, and of later ones that sent nothing. It lists no copy
     kVacant,    ///< a user that has sent nothing yet, whose origin is not known
     kImported,  ///< a cursor of a release before 0.7.0
-    kFloor,     ///< spans that end at `next` or below may have been erased. It lists run 0's below `first`
+    kFloor,     ///< up to 0.7.1, copies below `next` may have been forgotten. It lists run 0's below `first`
     kForgone,   ///< a server has freed that copy, which the ledger lacks and has paged for. It lists nothing
     kUnacked,   ///< lists the run's copies beyond its last mark, of a user that others may have served on
   };

@@ -40,6 +40,7 @@ Places::Places(protocol::Context& context, Calls& calls, Ledger& ledger, Handing
 }
 
 void Places::leave_gauges() {
+  ledger_.leave_gauges();
   for (Place& its : places_) {
     for (auto& [generation, stream] : its.streams) stream.leave_gauges();
   }
@@ -55,8 +56,10 @@ Stream* Places::open(Name name) {
   if (Stream* stream = find(name)) return stream;
   const auto& [user, generation] = name;
   const std::optional<Ledger::Standing> standing = ledger_.standing(user, generation);
-  return standing ? &place(user).streams.try_emplace(generation, handing_, user, *standing).first->second
-                  : nullptr;
+  if (!standing) return nullptr;
+  // Or the end of a later user could cover it.
+  if (!standing->is_listed && generation < ledger_.head().base) list(name);
+  return &place(user).streams.try_emplace(generation, handing_, user, *standing).first->second;
 }
 
 Stream* Places::claimed(UserId user) {

@@ -5,7 +5,7 @@ import shutil
 import tarfile
 import time
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, generation_of
 from harness.system import REPOSITORY, ROOT, TIME_SCALE, run
 
 # In the stored records, all that came after the application's restore has this time, and the rest has 0.
@@ -53,6 +53,25 @@ class ReleasedPools(FaultTest):
 
     def test_site_that_crashed_under_071_hands_over_its_third_copies(self) -> None:
         self.play_crashed(lost="spools")
+
+    def test_ledger_that_071_had_filled_flags_just_what_it_forgot(self) -> None:
+        pool = self.use(Pool(one_host=True))
+        unpack(pool, "full-ledger")
+        shutil.copytree(ROOT / "old-spool/server-0", pool.folder / "spool/server-0", dirs_exist_ok=True)
+        start(pool)
+        pool.expect_service()
+        pool.quiet()
+        pool.expect("the spools are confirmed", lambda: not any(s.metric("held_blocks") for s in pool.servers))
+        # The judge allows a repeat only with its flag.
+        forgotten = pool.judge(may_be_late=True).recovered
+        self.assertIn(0, {generation_of(call.seq) for call in forgotten})
+        pool.stop(pool.upper)
+        pool.stop(pool.servers[0])
+        shutil.copytree(ROOT / "old-spool/server-0", pool.folder / "spool/server-0", dirs_exist_ok=True)
+        pool.start()
+        pool.until("it offers its spool", lambda: pool.servers[0].metric("spool_restored_blocks_total"))
+        pool.expect("its spool is confirmed", lambda: pool.servers[0].metric("held_blocks") == 0)
+        self.assertEqual(pool.judge(may_be_late=True).recovered, forgotten)
 
     def play_crashed(self, lost: str) -> None:
         pool = self.use(Pool(one_host=True, init=False))

@@ -12,10 +12,6 @@ class BigSite : public testing::Test {
   static constexpr std::uint32_t kPage = 128;
   static constexpr NodeId kNode = NodeId::upper(0);
 
-  struct Roomy final : fake::MemoryApplication {
-    std::size_t most_entries() const override { return kEntriesAsNeeded; }
-  };
-
   static protocol::Settings pool() {
     protocol::Settings settings = fake::small_pool();
     settings.carriers_per_site = 9;
@@ -51,7 +47,7 @@ class BigSite : public testing::Test {
     }
   }
 
-  Roomy application;
+  fake::MemoryApplication application;
   fake::Stage stage{pool()};
 
  private:
@@ -64,10 +60,14 @@ TEST_F(BigSite, ItsUsersEndAfterEachReboot) {
     boot_site(run);
     ASSERT_EQ(stage.counter(kNode, Counter::orphaned_users), 0) << run;
   }
-  EXPECT_GT(application.ledgers[0].size(), 2 * kPlaces);
+  EXPECT_LT(application.ledgers[0].size(), 2 * kPlaces + 16) << "idle places add nothing";
 }
 
 TEST_F(BigSite, AnApplicationWithTooLittleRoomIsRefusedAtTheStart) {
+  struct Cramped final : fake::MemoryApplication {
+    std::size_t most_entries() const override { return 65'536; }
+  } cramped;
+  stage.other_application = &cramped;
   EXPECT_THAT([&] { stage.start(kNode); },
               testing::ThrowsMessage<InputError>(testing::HasSubstr("most_entries")));
 }

@@ -1,5 +1,4 @@
 #include "base/error.h"
-#include "support/open_bug.h"
 #include "upper/import.h"
 #include "upper/played_pool.h"
 
@@ -12,6 +11,8 @@ using testing::FieldsAre;
 using testing::IsEmpty;
 
 constexpr RunId kSecondRun = 200;
+// The entries beyond which 0.7.1 forgot blocks.
+constexpr Seq kFormerBound = 65'536;
 constexpr Flags kInDoubt{.in_doubt = true};
 
 using Runs = PlayedPool;
@@ -349,48 +350,37 @@ TEST_F(Runs, UsersThatComeAndGoDoNotGrowTheLedger) {
 }
 
 TEST_F(Runs, ABacklogInDoubtComesOnceHoweverLongItIs) {
-  const Seq most = stage.application.most_entries();
   stage.logging = false;
   begin(kSecondRun, Phase::kFresh);
-  for (Seq seq = 0; seq < most + 1000; ++seq) {
+  for (Seq seq = 0; seq < kFormerBound + 1000; ++seq) {
     if (seq == 400) pass(millis(4));
     stage.application.syncs = seq < 400;
     release_of(kFirstRun, seq);
   }
-  EXPECT_LT(stage.application.ledgers[1].rbegin()->first, most);
   stage.logging = true;
   for (const Seq seq : {Seq{1}, Seq{600}}) release_of(kFirstRun, seq, 2, 1);
   EXPECT_EQ(confirmed_to(2), Seqs{1}) << "the other is not synced";
   stage.application.syncs = true;
   pass(millis(100));
   restart_upper();
-  for (const Seq seq : {Seq{0}, Seq{600}, most + 9}) release_of(kFirstRun, seq);
+  for (const Seq seq : {Seq{0}, Seq{600}, kFormerBound + 9}) release_of(kFirstRun, seq);
   EXPECT_THAT(stage.application.late, IsEmpty());
-  EXPECT_EQ(delivered().size(), most + 1000);
+  EXPECT_EQ(delivered().size(), kFormerBound + 1000);
 }
 
 // No two of its blocks in a row are of one run, so none can share an entry.
-TEST_F(Runs, AFullLedgerForgetsItsLowestNumbersAndFlagsThem) {
-  const Seq most = stage.application.most_entries();
+TEST_F(Runs, ALongLedgerRepeatsNoBlock) {
   stage.logging = false;
   begin(kSecondRun, Phase::kFresh);
-  for (Seq seq = 0; seq < most + 10; ++seq) release_of(kFirstRun + seq % 2, seq);
-  EXPECT_EQ(delivered().size(), most + 10);
-  EXPECT_LT(stage.application.ledgers[1].rbegin()->first, most);
-  stage.logging = true;
+  const auto release_all = [&] {
+    for (Seq seq = 0; seq < kFormerBound + 10; ++seq) release_of(kFirstRun + seq % 2, seq);
+  };
+  release_all();
+  release_all();
   restart_upper();
-  for (const Seq seq : {Seq{0}, most + 9}) release_of(kFirstRun + seq % 2, seq);
-  EXPECT_THAT(stage.application.late, ElementsAre(is_late(0, fake::block_of(kUser, 0), {true, true})));
-  EXPECT_EQ(delivered().size(), most + 10);
-}
-
-TEST_F(Runs, AFullLedgerRepeatsNoBlock) {
-  stage.logging = false;
-  begin(kSecondRun, Phase::kFresh);
-  for (Seq seq = 0; seq < stage.application.most_entries() + 10; ++seq) release_of(kFirstRun + seq % 2, seq);
-  release_of(kFirstRun, 0);
-  const test::OpenBug bug("W1304");
+  release_all();
   EXPECT_THAT(stage.application.late, IsEmpty());
+  EXPECT_EQ(delivered().size(), kFormerBound + 10);
 }
 
 TEST_F(Runs, AStopLeavesBlocksUnsyncedIfTheyWaitAndTheirSiteStopsToo) {

@@ -39,9 +39,11 @@
   X(counting_since_ns, "upper: the Unix time when its counts began, as of now")                        \
   X(recovered_blocks, "upper: blocks that were handed over late, out of order")                        \
   X(missing_blocks, "upper: acknowledged blocks in gaps, which a silent server may have, now")         \
-  X(earlier_blocks, "upper: blocks in gaps from before an empty ledger was adopted")                   \
+  X(earlier_blocks, "upper: blocks in gaps of a ledger that is behind, which need not be lost")        \
   X(runs_in_doubt, "upper: sites of which a loss cannot be ruled out now")                             \
   X(ledgers_behind, "upper: sites whose ledger has gone back or was adopted, now")                     \
+  X(ledger_entries, "upper: entries in the ledgers of its sites, now")                                 \
+  X(ledgers_half_full, "upper: sites whose ledger has over half of its most_entries, now")             \
   X(ledgers_stale, "upper: sites whose turn another ledger has taken, so that it stops now")           \
   X(awaits_turn, "upper: 1 if it waits for its ledgers or the map's store, and serves nobody now")     \
   X(awaits_init, "upper: sites in service that wait for `ranpool pool init`, now")                     \

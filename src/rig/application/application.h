@@ -39,7 +39,6 @@ class ReferenceApplication final : public upper::Application {
   /// One claim is for all of the node's sites.
   void claim(int site) override;
   std::optional<std::vector<upper::Entry>> ledger(int site) override;
-  std::size_t most_entries() const override { return LedgerMemory::most_entries(scenario_.settings); }
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
     log_.deliver(block, false, write(entry, now), now);
   }

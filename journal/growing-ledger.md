@@ -1,0 +1,43 @@
+# A ledger with no bound
+
+**Problem.** Up to 0.7.1 a site's ledger had 65,536 entries, and erased its lowest beyond that. A copy from below that floor came again, flagged as a possible repeat ([W1304](bugs/W1304-full-ledger-forgets-ended-users.md)). That was thought to take an old disk. Then a model showed it by crashes alone: each restart of a site that lost its users took an entry for every place, so 16 of them filled the ledger of 4,096 places. A server that starts offers all that its spool files still have, and thousands of blocks came twice.
+
+| Option | Verdict |
+| --- | --- |
+| Forget later, by a larger bound | It only moves the fault. No bounded ledger that never stops can be right |
+| Forget once every server has said that it holds no such copy | One dead server would stop the site, and an old disk could still bring one back |
+| Let a server remember which spooled blocks were confirmed | It saves work, but an old disk does not remember. Not built here |
+| No bound | Built. `make_room`, `erase_lowest` and `fold_digests` are gone, and no entry is ever erased |
+
+A ledger that had forgotten keeps its floors, which an import makes too. So it flags exactly the copies that it would have flagged, and no new ones.
+
+## Idle places
+
+With no bound, an entry for each place and reboot is 256 kB a reboot at 4,096 places, nearly all for users that never sent. Each such user still needs two calls: a vacancy, so that a later life ends it, and its end.
+
+| Option | Verdict |
+| --- | --- |
+| Join an end to the one before it, if they touch | They seldom do. A reboot gives all places one generation, above the busiest place's, so the others skip some |
+| One line for the site, with the place that its ends have reached | Not built. Ends do not come in the order of places, and every query would need a second path |
+| Join across the skipped generations, and erase the vacancy | Not built. It is a third call for each place |
+| Join across them, and leave the vacancy until the place needs another entry | Built. An idle place keeps two entries for good, and the calls are as before |
+
+The joined end also covers the skipped generations. Nobody had those, unless the ledger has gone back. So nothing is joined across them while it is behind, or over any user that the node has heard of. A copy of such a user that turns up only after the `accept` and another reboot comes as `recovered`, with no gap before it.
+
+## The search
+
+Spans were a list that each block walked. They overlap, since one that lists unacknowledged copies lies over its user's others. So `SpanList` sorts them by their first numbers, and keeps the furthest end so far beside each, which rises and can be bisected. The search gallops from the end, where the busy span is.
+
+## Applications with fixed room
+
+`most_entries` was a promise that keys stay below it, so it stays. Beyond half of it the node raises a ticket. At all of it the call that needs an entry throws before the application hears of it, so the holders keep the block.
+The default is now no limit. Keeping 65,536 would have stopped every application that keeps a map and never thought about it, at the first long backlog in doubt.
+
+**A wrong guess** was that the reference application needed no change. It had 1,024 entries and 16 for each place, and relied on folding for any backlog in doubt. Its memory must outlive a crash, and so has a fixed size. Its sites now share that room, and 131,072 entries more.
+Keeping digests only for a run's last 64 numbers would be safe, since a successor resends no others. It was not built: it brings erasure back, and still takes 64 entries for each place.
+
+A `DurableApplication` writes its ledgers whole at each checkpoint. It now waits until the log is at least as long as they are, so they at most double what it writes.
+
+## Measured
+
+MEASURED
