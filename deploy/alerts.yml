@@ -61,6 +61,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot take {{ $value }} sites, since it cannot read their latest ledgers"
           description: "They have no service if their last upper node is down. Its log has the cause. Give it the storage that the others have. If it has that, and that was restored, run `ranpool pool adopt` for this node. Add --empty only if a ledger is gone for good."
+      - alert: RanpoolLedgerHalfFull
+        expr: ranpool_ledgers_half_full > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The ledgers of {{ $value }} sites of {{ $labels.node }} have over half of their room"
+          description: "Raise the application's most_entries, and restart the node. It stops when a ledger is full, and loses nothing."
       - alert: RanpoolNodeReplaced
         expr: increase(ranpool_replaced_total[5m]) > 0
         labels: {severity: ticket}

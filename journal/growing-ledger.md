@@ -40,4 +40,19 @@ A `DurableApplication` writes its ledgers whole at each checkpoint. It now waits
 
 ## Measured
 
-MEASURED
+All on a 32-vCPU virtual machine that other builds kept busy.
+
+| | 0.7.1 | no bound |
+| --- | --- | --- |
+| Real processes at stretched time: 4,096 places, 20 reboots, and then an old spool | 134 blocks came twice | None did |
+| The script that found it, with 20 crashes of the site and two of servers | Thousands came twice | 0 of 12,504 |
+
+A staged upper node was started on a made-up ledger of eight places, twice for each size. The times are the process's CPU time, and include the test's own work.
+
+| Entries | Start | Heap | An old copy, with the stage's datagram |
+| --- | --- | --- | --- |
+| 65,536 spans | 23 and 32 ms | 11 MB | 4.5 and 5.8 us |
+| 1,000,000 spans | 597 and 638 ms | 169 MB | 6.1 and 7.1 us |
+| 1,000,000 digests | 819 and 913 ms | 210 MB | 7.0 and 8.7 us |
+
+A million entries are 120 reboots of a site whose 4,096 places all send in each run. No function had over a tenth of the profile. The reading is on the node's one thread, so a takeover of such a site would hold its other sites up for that long. That is left as a limit.

@@ -28,6 +28,9 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::ledgers_behind, critical,
            "sites whose ledger has gone back or was adopted, so that blocks may come again or be gone: check "
            "the application's storage, and run `ranpool pool accept`"},
+          {Counter::ledgers_half_full, warn,
+           "sites whose ledger has over half of the application's most_entries: raise that before it is "
+           "full"},
           {Counter::replaced, critical, "times it found that another has taken its place"},
           {Counter::users_disowned, warn,
            "users ended, since another run of their site had used their numbers"},

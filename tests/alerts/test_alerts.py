@@ -44,6 +44,7 @@ FAULTS: list[tuple[str, Series]] = [
     ("LossNotRuledOut", {"runs_in_doubt": 1}),
     ("LedgerBehind", {"ledgers_behind": 1}),
     ("AwaitsInit", {"awaits_init": 2, "awaits_turn": 1}),
+    ("LedgerHalfFull", {"ledgers_half_full": 1}),
     ("UpperAwaitsTurn", {"awaits_turn": 1}),
     ("SitesFailedOver", {"sites_covered": 2}),
     ("SitesFailedOver", {"sites_taken_over_total": 2}),

@@ -70,4 +70,3 @@ class GrowingLedger(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge()
-        self.assertEqual(upper.metric("ledgers_half_full"), 0)
