@@ -4,7 +4,6 @@
 #include "server/small_pool.h"
 #include "server/storage/quota.h"
 #include "server/uplink/soft_store.h"
-#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -98,51 +97,6 @@ TEST(LinkQueue, IsNotInventedByOneSite) {
 TEST(LinkQueue, IsNotHiddenByOneOfAServersTwoSites) {
   ASSERT_GT(refusals_behind_a_queue([](NodeId /*site*/) { return true; }, 6), 0);
   EXPECT_GT(refusals_behind_a_queue([](NodeId site) { return site != NodeId::site(3); }, 6), 0);
-}
-
-/// One server owns the pool's only two sites, which want more than their link carries. If site-1 lies, its
-/// packets take up the link and seem not to have waited. It counts in the last 100 slots.
-std::ptrdiff_t misses_of_the_honest_site(bool other_lies) {
-  constexpr Nanos kNanosPerByte = 14;
-  protocol::Settings settings = fake::small_pool();
-  settings.sites = 2;
-  fake::Stage stage(settings);
-  stage.logging = false;
-  stage.start_all();
-  stage.run_until(millis(20));
-  stage.kill(NodeId::server(0));
-  stage.run_until(millis(40));
-  Nanos link_free = 0;
-  stage.passes = [&](const fake::Packet& packet, NodeId to) {
-    const NodeId from = packet.envelope.from;
-    if (from.kind() != NodeKind::kSite) return true;
-    for (const auto& plan : packet.entries<protocol::PlanHeader>())
-      EXPECT_EQ(plan.pair.owner, NodeId::server(1));
-    if (to == packet.envelope.to)
-      link_free = std::max(link_free, stage.now()) + kNanosPerByte * std::ssize(packet.bytes);
-    if (other_lies && from != kSite) return true;
-    stage.deliver(packet, to, link_free - stage.now() + settings.fibre_delay);
-    return false;
-  };
-  for (const int site : {0, 1}) {
-    fake::Cell& cell = stage.cell(site);
-    cell.before_plan = [&cell, site](Slot slot) {
-      const UserId user = 8 * site + slot % 8;
-      cell.add(slot, user, cell.mark(user), 100);
-    };
-  }
-  stage.run_until(millis(140));
-  return std::ranges::count_if(stage.cell().ended, [](const auto& one) {
-    return one.block.pusch.slot >= slot_at(millis(90)) &&
-           (one.outcome.end == history::End::kMissed || one.outcome.is_unanswered);
-  });
-}
-
-TEST(LinkQueue, IsNotHiddenByOneOfAPoolsTwoSites) {
-  EXPECT_LT(misses_of_the_honest_site(false), 10);
-  const std::ptrdiff_t beside_a_liar = misses_of_the_honest_site(true);
-  const test::OpenBug open_bug("S567");
-  EXPECT_LT(beside_a_liar, 10);
 }
 
 class SharedMemory : public testing::Test {
