@@ -91,8 +91,7 @@ using ranpool::test::card;
 // NOLINTBEGIN(readability-named-parameter,readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
-std::uint16_t rte_eth_dev_count_avail() { return card != nullptr ? 1 : 0; }
-std::uint16_t rte_eth_find_next(std::uint16_t first) {
+std::uint64_t rte_eth_find_next_owned_by(std::uint16_t first, std::uint64_t /*owner*/) {
   return card != nullptr && first <= card->id ? card->id : RTE_MAX_ETHPORTS;
 }
 const rte_bus* rte_dev_bus(const rte_device*) { return nullptr; }

@@ -6,7 +6,7 @@ find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
 set(cases UdpByMulticast UdpTwice ReceiveOffload1500 ReceiveOffload9000 SmallMtuOnAHost FaultsOfTheSwitch)
 if(RANPOOL_DPDK)
-  list(APPEND cases DpdkOverAfPacket DpdkOnAVlan)
+  list(APPEND cases DpdkOverAfPacket DpdkOnAVlan DpdkOverTwoLinks)
 endif()
 
 # Inside a user namespace, which needs no root, but for the cases that hold interrupts, which only root may do.

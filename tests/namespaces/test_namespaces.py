@@ -303,6 +303,26 @@ class DpdkOverAfPacket(AfPacket):
         self.assertAlmostEqual(self.copies_sent(), 1, delta=0.03)
 
 
+class DpdkOverTwoLinks(AfPacket):
+    """W3704. One site is under the fail-safe driver, and the other under a bond."""
+
+    def arguments(self, node: str) -> list[str]:
+        over = {
+            "site-0": "net_failsafe0,dev(net_af_packet0),dev(net_af_packet1)",
+            "site-1": "net_bonding0,mode=1,slave=net_af_packet0,slave=net_af_packet1,primary=net_af_packet0",
+        }
+        (usual,) = super().arguments(node)
+        if node not in over:
+            return [usual]
+        run(f"ip -n {node} link add eth2 up type veth peer eth3 && ip -n {node} link set eth3 up")
+        return [f"{usual} --vdev net_af_packet1,iface=eth2 --vdev {over[node]}"]
+
+    def test_a_node_takes_the_device_over_its_links(self) -> None:
+        self.play_through_a_kill("--set fronthaul.transport=dpdk")
+        self.assertIn("uses DPDK's net_failsafe", self.log("site-0"))
+        self.assertIn("uses DPDK's net_bonding", self.log("site-1"))
+
+
 class DpdkOnAVlan(AfPacket):
     def test_a_host_with_a_small_mtu_is_refused(self) -> None:
         set_mtu(1500)

@@ -164,6 +164,36 @@ void start_device(const DpdkDevice& device, const rte_eth_dev_info& info, const 
   }
 }
 
+rte_eth_dev_info info_of(std::uint16_t device) {
+  rte_eth_dev_info info{};
+  check(rte_eth_dev_info_get(device, &info), "cannot ask the device");
+  return info;
+}
+
+/// The one device that is no part of another. The fail-safe and netvsc drivers own the ports under them. A
+/// bond does not, and marks its members only when it is started, so until then it is taken to have all
+/// others.
+std::uint16_t the_free_device(bool is_started) {
+#ifdef RTE_ETH_DEV_BONDING_MEMBER
+  constexpr std::uint32_t kInBond = RTE_ETH_DEV_BONDING_MEMBER;
+#else
+  constexpr std::uint32_t kInBond = RTE_ETH_DEV_BONDED_SLAVE;
+#endif
+  std::vector<std::uint16_t> devices;
+  std::vector<std::uint16_t> bonds;
+  std::uint16_t device = 0;
+  RTE_ETH_FOREACH_DEV(device) {
+    const rte_eth_dev_info info = info_of(device);
+    if ((*info.dev_flags & kInBond) != 0) continue;
+    devices.push_back(device);
+    if (std::string_view(info.driver_name) == "net_bonding") bonds.push_back(device);
+  }
+  if (!is_started && bonds.size() == 1) return bonds.front();
+  if (devices.size() != 1)
+    throw InputError(fmt::format("DPDK found {} devices: name one with --vdev or -a", devices.size()));
+  return devices.front();
+}
+
 /// Makes the device as new, if an earlier life in this process has left it running.
 std::shared_ptr<void> claim(std::uint16_t device) {
   static std::mutex mutex;
@@ -201,14 +231,11 @@ std::vector<std::unique_ptr<Port>> open_dpdk_ports(const DpdkOptions& options, n
   if (frame_room(options) > UINT16_MAX) throw InputError("fronthaul.mtu is 64,000 at most with DPDK");
   start_eal(options.arguments, frame_room(options) - RTE_PKTMBUF_HEADROOM,
             options.ethernet.mtu - node::kIpUdpBytes + kEthernetHeaderBytes + kVlanTagBytes);
-  if (const int found = rte_eth_dev_count_avail(); found != 1) {
-    throw InputError(fmt::format("DPDK found {} devices: name one with --vdev or -a", found));
-  }
-  const auto id = static_cast<std::uint16_t>(rte_eth_find_next(0));
+  const std::uint16_t id = the_free_device(/*is_started=*/false);
   DpdkDevice device{id, claim(id), make_pool(id, options), nullptr};
-  rte_eth_dev_info info{};
-  check(rte_eth_dev_info_get(id, &info), "cannot ask the device");
+  const rte_eth_dev_info info = info_of(id);
   start_device(device, info, options);
+  the_free_device(/*is_started=*/true);
   std::optional<std::string> unsteered;
   if (!options.nodes.empty()) {
     admit_addresses(id, info, options);
