@@ -88,3 +88,5 @@ At 11136f96, with six jobs on a loaded Intel Emerald Rapids. Each took under 18 
 | The 240 mixed sites | 9 x 16 cores, 357 Gbit/s | 476 | 3.3 | 81 | 25 |
 
 The estimates' pools were within 16%. Their boxes were 36% and 18% low, so the guess that Kestrel's gain is under 3.4 was wrong.
+
+These gains count the servers alone. [With every host](sizing-every-host.md) they are 2.2 and at most 1.8.

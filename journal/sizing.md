@@ -106,7 +106,7 @@ The second starts from twice the link, and is not bisected. So it is too large w
 | `kestrel`, estimated | `--quick` | 5 x 11 cores, 70 Gbit/s | 276 | 5.0 | 6.3 |
 | 240 sites like those of `mixed`, estimated | `--quick --server-cores 16` | 8 x 16 cores, 324 Gbit/s | 388 | 3.0 | 3.5 |
 
-No full search has confirmed the two estimates. Kestrel's is below sizes that its stopped search rejected. Their gains are also fragile, because many sites need just about one core: an earlier build gave 4.6 and 2.1.
+These gains count the servers alone, and are smaller [with every host](sizing-every-host.md). No full search has confirmed the two estimates. Kestrel's is below sizes that its stopped search rejected. Their gains are also fragile, because many sites need just about one core: an earlier build gave 4.6 and 2.1.
 
 ## The exact rules in 0.7.0
 

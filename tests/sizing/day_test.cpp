@@ -152,12 +152,13 @@ TEST(Prices, CompareThePoolWithTheUsersBox) {
   const Scenario scenario = parse_scenario("{sites: 2, carriers_per_site: 6}");
   const Size size{3, 16, 50, 25};
   const std::vector<int> boxes = {1, 9};
-  auto summary = summarise(scenario, {}, {.size = size, .check = {.size = size, .runs = 1}}, boxes);
+  auto summary =
+      summarise(scenario, {}, {.size = size, .check = {.size = size, .held = true, .runs = 1}}, boxes);
   const auto compare = [&](const Prices& prices) {
     add_comparison(summary, scenario.settings, size, boxes, prices);
     return summary["comparison"];
   };
-  EXPECT_EQ(compare({})["boxes"]["cores"], 10);
+  EXPECT_EQ(compare({})["boxes"]["cores"], 12);
   EXPECT_TRUE(compare({})["pool"]["total"].is_null());
   EXPECT_TRUE(
       compare({.server = {200, 6000}, .box = {.price = 1000}, .kwh = 0.5})["boxes"]["total"].is_null())
@@ -173,11 +174,60 @@ TEST(Prices, CompareThePoolWithTheUsersBox) {
   EXPECT_EQ(both["boxes"]["machines"], 2 + 3);
   EXPECT_EQ(both["boxes"]["cores"], 20);
   EXPECT_DOUBLE_EQ(both["boxes"]["total"].get<double>(), 5000 + 2 * 0.5 * 8760 * 0.5);
-  EXPECT_DOUBLE_EQ(both["pool"]["total"].get<double>(), 18'000 + 2 * (0.6 * 8760 * 0.5 + 500));
+  EXPECT_DOUBLE_EQ(both["pool"]["total"].get<double>(),
+                   (3 + 1) * 6000 + 2 * 1000 + 2 * (1.0 * 8760 * 0.5 + 500))
+      << "with a server for the upper node, and a box at each site";
   add_day(summary, day_of(with_sheet(kTwoSites), {}, 0));
   EXPECT_THAT(page(summary, {}),
-              testing::AllOf(HasSubstr("<td>24,256</td><td>9,380</td>"),
+              testing::AllOf(HasSubstr("<td>35,760</td><td>9,380</td>"),
                              HasSubstr("sized for 14:00, which has 75%"), HasSubstr("0.5 a kWh")));
+}
+
+// W3706
+TEST(Prices, AndSavingsCountTheHostsOfSitesAndUpperNodes) {
+  const Size size{3, 16, 50, 25};
+  const std::vector<int> boxes(4, 30);
+  for (const bool dus : {false, true}) {
+    const Scenario scenario =
+        parse_scenario(dus ? "{sites: 4, pool: {uppers: 4, dus: true}}" : "{sites: 4, pool: {uppers: 2}}");
+    auto summary =
+        summarise(scenario, {}, {.size = size, .check = {.size = size, .held = true, .runs = 1}}, boxes);
+    add_comparison(summary, scenario.settings, size, boxes,
+                   {.server = {200, 6000}, .site = {20, 100}, .upper = {1, 10}});
+    const int uppers = dus ? 4 : 2;
+    EXPECT_EQ(summary["uppers"], uppers);
+    const auto& pool = summary["comparison"]["pool"];
+    EXPECT_EQ(pool["machines"], dus ? 7 : 9);
+    EXPECT_EQ(pool["cores"], 48 + 4 + uppers);
+    EXPECT_EQ(pool["watts"], dus ? 680 : 682);
+    EXPECT_EQ(pool["total"], dus ? 18'400 : 18'420);
+    EXPECT_EQ(summary["box_at_each_site"]["cores_saved"], 120 - 48 - uppers);
+    EXPECT_DOUBLE_EQ(summary["box_at_each_site"]["gain"].get<double>(), 124.0 / (52 + uppers));
+    EXPECT_THAT(page(summary, {}), HasSubstr(fmt::format("It has {} upper nodes", uppers)));
+    add_comparison(summary, scenario.settings, size, boxes, {.server = {200, 6000}});
+    EXPECT_TRUE(summary["comparison"]["pool"]["total"].is_null()) << "the sites' hosts have no price";
+  }
+}
+
+// W3705
+TEST(Prices, AreNotGivenForASizeThatFailedWhichNamesItsCause) {
+  const Scenario scenario = parse_scenario("{sites: 2}");
+  const Size size{3, 16, 500, scenario.settings.site_gbps, scenario.settings.port_gbps};
+  for (const auto& [cause, what] :
+       {std::pair{"port", "a server's port"}, {"site_link", "one site's link"}, {"memory", "`memory`"}}) {
+    const Trial refusing{.sound = true, .refused = 0.02, .refused_for = {{cause, 5}}};
+    Runs runs([&](const Size&, int) { return Trial(refusing); }, 1);
+    auto summary = summarise(scenario, {}, {.size = size, .check = runs.judge(size, {})}, {30, 30});
+    add_limits(summary, scenario, {});
+    add_comparison(summary, scenario.settings, size, {30, 30}, {.server = {200, 6000}, .box = {100, 1000}});
+    mark_as_estimate(summary, millis(100));
+    EXPECT_TRUE(summary["comparison"].is_null());
+    EXPECT_TRUE(summary["box_at_each_site"].is_null());
+    EXPECT_THAT(summary["binds"]["what"].get<std::string>(), HasSubstr(what));
+    EXPECT_THAT(page(summary, {}),
+                testing::AllOf(HasSubstr("It failed: 2% of PRBs were refused"), HasSubstr(what),
+                               testing::Not(HasSubstr("Against a box")), testing::Not(HasSubstr("s hold"))));
+  }
 }
 
 }  // namespace

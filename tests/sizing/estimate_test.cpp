@@ -84,7 +84,8 @@ TEST(Estimate, SparesTheSearchStepsButDoesNotDecideIt) {
 TEST(Sizing, NamesWhatBinds) {
   const Scenario scenario = parse_scenario("{pool: {servers: 4, cores_per_server: 8}}");
   const auto binds = [&](const Size& size, const std::vector<std::string>& limits = {}) {
-    auto summary = summarise(scenario, {}, {.size = size, .check = {.size = size, .runs = 1}}, {1});
+    auto summary = summarise(scenario, {},
+                             {.size = size, .check = {.size = size, .held = limits.empty(), .runs = 1}}, {1});
     add_limits(summary, scenario, limits);
     return summary["binds"]["what"].get<std::string>();
   };

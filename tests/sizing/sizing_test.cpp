@@ -150,9 +150,10 @@ TEST(Sizing, SaysWhatNoSizeMends) {
   EXPECT_FALSE(answer.check.held);
   EXPECT_EQ(answer.check.failures, 4);  // three of the 60 may fail
   EXPECT_EQ(answer.size, network.answer().size);
-  EXPECT_THAT(page(summarise(parse_scenario("{}"), network.options, answer, {100, 200}), {}),
-              testing::AllOf(HasSubstr("30 of 34"), HasSubstr("&lt;flaw>"), HasSubstr("fewer cores"),
-                             HasSubstr("<h1>No size held"), HasSubstr("carrier.tdd is not set")));
+  EXPECT_THAT(
+      page(summarise(parse_scenario("{}"), network.options, answer, {100, 200}), {}),
+      testing::AllOf(HasSubstr("30 of 34"), HasSubstr("&lt;flaw>"), testing::Not(HasSubstr("fewer cores")),
+                     HasSubstr("<h1>No size held"), HasSubstr("carrier.tdd is not set")));
 }
 
 TEST(Sizing, EachSiteGetsABoxForItsOwnLoad) {

@@ -19,10 +19,9 @@ constexpr const char* kPage = R"(<!DOCTYPE html>
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <title>ranpool size</title><style>{style} th, td {{ text-align: left; }} .card {{ overflow-x: auto; }} svg {{ width: 100%; font-size: 12px; fill: var(--faint); }}</style></head><body>
 <h1>{heading}</h1>
-<p class="verdict">{nearest}For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s, and each server's port {port_gbps:g}.</p>
+<p class="verdict">{nearest}For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s, and each server's port {port_gbps:g}. It has {uppers}.</p>
 {unicast}<p class="note">{mode}. Play sized.yaml live on your own servers before you buy.</p>
-{day}<h2>Against a box at each site</h2><div class="grid"><div class="card"><h3>With your box and your prices</h3>{comparison}</div>
-<div class="card"><h3>With boxes of just the cores that each site needs</h3>{saving}</div></div>
+{day}{against_boxes}
 <h2>Confidence</h2><div class="card">{confidence}</div>
 <h2>What limits each figure</h2><div class="card">{binds}<table>
 <tr><th>figure</th><th>answer</th><th>least, without margin</th><th>limited by</th><th>evidence</th></tr>{limits}</table></div>
@@ -106,13 +105,13 @@ std::string saving_of(const Json& summary) {
   const int saved = boxes["cores_saved"];
   const auto gain = [&](const char* key) { return fmt::format("{:.2f}", boxes[key].get<double>()); };
   return fmt::format(
-      "<p>The pool has <b>{} {} cores</b> than boxes that are each sized for their own site. The largest has "
-      "{}. "
+      "<p>With its sites' and upper nodes' hosts, the pool has <b>{} {} cores</b> than boxes that are each "
+      "sized for their own site. The largest decodes and encodes on {}. "
       "The boxes have no margin and no spare, and need no fronthaul.</p>"
       "<table><tr><th></th><th>cores</th><th>gain</th></tr>{}{}{}</table>",
       std::abs(saved), saved >= 0 ? "fewer" : "more", boxes["largest_box"].dump(),
       row({"A box at each site", boxes["cores"].dump(), ""}),
-      row({"The pool", summary["pool_cores"].dump(), gain("gain")}),
+      row({"The pool", boxes["pool_cores_in_all"].dump(), gain("gain")}),
       row({"The pool without its spare", boxes["pool_cores_without_spare"].dump(),
            gain("gain_without_spare")}));
 }
@@ -182,6 +181,10 @@ std::string comparison_of(const Json& summary) {
       html += row({name, grouped(comparison["pool"][key]), grouped(boxes)});
   };
   line("Machines", "machines");
+  for (const auto& [name, key] : {std::pair{"of which servers", "servers"},
+                                  {"sites' hosts", "site_hosts"},
+                                  {"upper nodes' hosts", "upper_hosts"}})
+    html += row({name, grouped(comparison["pool"][key]), ""});
   line("Cores", "cores");
   line("Watts", "watts");
   line("Purchase", "purchase");
@@ -193,6 +196,14 @@ std::string comparison_of(const Json& summary) {
     html +=
         R"(<p class="note">For watts and cost, give your own figures: see <code>ranpool size --help</code>.</p>)";
   return html;
+}
+
+std::string against_boxes(const Json& summary) {
+  if (summary["held"] == false) return "";
+  return fmt::format(
+      R"(<h2>Against a box at each site</h2><div class="grid"><div class="card"><h3>With your box and your prices</h3>{}</div>)"
+      R"(<div class="card"><h3>With boxes of just the cores that each site needs</h3>{}</div></div>)",
+      comparison_of(summary), saving_of(summary));
 }
 
 }  // namespace
@@ -213,7 +224,11 @@ std::string page(const Json& summary, const std::vector<Step>& steps) {
   using fmt::arg;
   return fmt::format(
       fmt::runtime(kPage), arg("style", kStyle), arg("heading", held ? size : "No size held"),
-      arg("nearest", held ? "" : "The last that was tried, and failed, is " + size + ". "),
+      arg("nearest", held ? ""
+                          : fmt::format("The last that was tried is {}. It failed: {}. So it has no price. ",
+                                        size, escaped(summary["confidence"]["failure"]))),
+      arg("uppers",
+          fmt::format("{} upper node{}", summary["uppers"].dump(), summary["uppers"] == 1 ? "" : "s")),
       arg("unicast", unicast_of(summary["without_multicast"])), arg("assumed", assumed),
       arg("port_gbps", summary["port_gbps"].get<double>()), arg("carriers", summary["carriers"].dump()),
       arg("survives", summary["survives"].get<std::string>()),
@@ -221,8 +236,8 @@ std::string page(const Json& summary, const std::vector<Step>& steps) {
       arg("site_gbps", summary["site_gbps"].get<double>()), arg("confidence", confidence_of(summary)),
       arg("binds", binds_of(summary)),
       arg("mode", summary["mode"] == "estimated" ? "Estimated" : "Simulated"),
-      arg("limits", limits_of(summary)), arg("saving", saving_of(summary)), arg("steps", tried),
-      arg("day", day_in_charts(summary)), arg("comparison", comparison_of(summary)));
+      arg("limits", limits_of(summary)), arg("steps", tried), arg("day", day_in_charts(summary)),
+      arg("against_boxes", against_boxes(summary)));
 }
 
 }  // namespace ranpool::rig::sizing

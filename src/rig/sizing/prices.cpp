@@ -11,12 +11,21 @@ using Figure = std::optional<double>;
 constexpr double kKwhOfAWattYear = 8.76;
 
 Figure times(Figure one, Figure other) { return one && other ? Figure(*one * *other) : std::nullopt; }
+Figure plus(Figure one, Figure other) { return one && other ? Figure(*one + *other) : std::nullopt; }
 Json or_null(Figure figure) { return figure ? Json(*figure) : Json(); }
 
 /// The total is null unless it has every item that the pool's has, so that the two compare.
-Json bill(int machines, Figure cores, double gbps, const Prices::Machine& each, const Prices& prices) {
-  const Figure watts = times(machines, each.watts);
-  const Figure purchase = times(machines, each.price);
+Json bill(std::initializer_list<std::pair<int, Prices::Machine>> hosts, Figure cores, double gbps,
+          const Prices& prices) {
+  int machines = 0;
+  Figure watts = 0;
+  Figure purchase = 0;
+  for (const auto& [count, each] : hosts) {
+    if (count == 0) continue;
+    machines += count;
+    watts = plus(watts, times(count, each.watts));
+    purchase = plus(purchase, times(count, each.price));
+  }
   const Figure energy = times(times(watts, kKwhOfAWattYear), prices.kwh);
   const Figure fronthaul = times(gbps, prices.gbps_year);
   Figure total;
@@ -29,6 +38,20 @@ Json bill(int machines, Figure cores, double gbps, const Prices::Machine& each, 
           {"energy_a_year", or_null(energy)},
           {"fronthaul_a_year", or_null(fronthaul)},
           {"total", or_null(total)}};
+}
+
+Prices::Machine or_else(const Prices::Machine& given, const Prices::Machine& other) {
+  return {given.watts ? given.watts : other.watts, given.price ? given.price : other.price};
+}
+
+Json pool_bill(const protocol::Settings& settings, const Size& size, const Prices& prices) {
+  const OtherHosts others(settings);
+  Json json = {{"servers", size.servers}, {"site_hosts", others.sites}, {"upper_hosts", others.uppers}};
+  json.update(bill({{size.servers, prices.server},
+                    {others.sites, or_else(prices.site, prices.box)},
+                    {others.uppers, or_else(prices.upper, prices.server)}},
+                   size.cores() + others.cores, size.gbps, prices));
+  return json;
 }
 
 Json boxes_bill(const protocol::Settings& settings, const std::vector<int>& boxes, const Prices& prices) {
@@ -45,9 +68,9 @@ Json boxes_bill(const protocol::Settings& settings, const std::vector<int>& boxe
       carriers += settings.carrier(site, index).prbs > 0 ? 1 : 0;
     const int count = std::max(enough(boxes[site], prices.box_cores), enough(carriers, prices.box_carriers));
     machines += count;
-    cores += count * prices.box_cores.value_or(boxes[site]);
+    cores += count * prices.box_cores.value_or(boxes[site] + kOtherCoresOfABox);
   }
-  return bill(machines, has_cores ? Figure(cores) : std::nullopt, 0, prices.box, prices);
+  return bill({{machines, prices.box}}, has_cores ? Figure(cores) : std::nullopt, 0, prices);
 }
 
 std::string box_in_words(const Prices& prices) {
@@ -60,7 +83,7 @@ std::string box_in_words(const Prices& prices) {
          "; no margin, no spare and no fronthaul";
 }
 
-std::string prices_in_words(const Prices& prices) {
+std::string prices_in_words(const Prices& prices, const OtherHosts& others) {
   std::vector<std::string> given;
   const auto add = [&](Figure figure, std::string_view unit) {
     if (figure) given.push_back(fmt::format("{} {}", *figure, unit));
@@ -69,13 +92,21 @@ std::string prices_in_words(const Prices& prices) {
   add(prices.server.watts, "W a server");
   add(prices.box.price, "a box");
   add(prices.box.watts, "W a box");
+  const auto add_host = [&](const Prices::Machine& own, const Prices::Machine& other, std::string_view name,
+                            std::string_view like) {
+    const Prices::Machine each = or_else(own, other);
+    add(each.price, fmt::format("{}{}", name, own.price ? "" : like));
+    add(each.watts, fmt::format("W {}{}", name, own.watts ? "" : like));
+  };
+  add_host(prices.site, prices.box, "a site's host", " as for a box");
+  if (others.uppers > 0) add_host(prices.upper, prices.server, "an upper node's host", " as for a server");
   add(prices.kwh, "a kWh");
   add(prices.gbps_year, "a year for each Gbit/s of the shared link");
   if (given.empty()) return "none were given";
   return fmt::format(
-      "{}. Machines draw those watts all day. Upper nodes, switches, the sites' own links, cooling, rent, "
-      "staff "
-      "and interest are left out",
+      "{}. Machines draw those watts all day. Radios, switches, the map's store, the sites' own links, "
+      "cooling, "
+      "rent, staff and interest are left out",
       fmt::join(given, ", "));
 }
 
@@ -83,11 +114,13 @@ std::string prices_in_words(const Prices& prices) {
 
 void add_comparison(Json& summary, const protocol::Settings& settings, const Size& size,
                     const std::vector<int>& boxes, const Prices& prices) {
+  summary["comparison"] = nullptr;
+  if (summary["held"] == false) return;
   summary["comparison"] = {{"years", prices.years},
-                           {"pool", bill(size.servers, size.cores(), size.gbps, prices.server, prices)},
+                           {"pool", pool_bill(settings, size, prices)},
                            {"boxes", boxes_bill(settings, boxes, prices)}};
   summary["assumed"]["boxes"] = box_in_words(prices);
-  summary["assumed"]["prices"] = prices_in_words(prices);
+  summary["assumed"]["prices"] = prices_in_words(prices, OtherHosts(settings));
 }
 
 }  // namespace ranpool::rig::sizing

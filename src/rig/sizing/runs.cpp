@@ -47,7 +47,10 @@ class Tally {
     verdict.blank /= verdict.runs;
     if (verdict.unsound > batch_.may_be_unsound) return verdict;
     if (refused_ > allowed()) {
-      verdict.note = fmt::format("{:.2g}% of PRBs were refused{}", 100 * verdict.refused, main_cause());
+      verdict.refused_for = main_cause();
+      verdict.note = fmt::format("{:.2g}% of PRBs were refused", 100 * verdict.refused);
+      if (!verdict.refused_for.empty())
+        verdict.note += ", mostly for the cause `" + verdict.refused_for + "`";
     } else if (blank_ > allowed()) {
       verdict.note = fmt::format("{:.2g}% of downlink slots were blank", 100 * verdict.blank);
     } else if (verdict.failures > batch_.may_fail) {
@@ -63,7 +66,7 @@ class Tally {
     // A site's own limit only follows the servers' refusals.
     causes_.erase("plan_limit");
     const auto most = std::ranges::max_element(causes_, {}, [](const auto& cause) { return cause.second; });
-    return most == causes_.end() || most->second == 0 ? "" : ", mostly for the cause `" + most->first + "`";
+    return most == causes_.end() || most->second == 0 ? "" : most->first;
   }
 
   const Batch& batch_;

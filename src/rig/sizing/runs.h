@@ -25,6 +25,8 @@ struct Verdict {
   /// Runs beside the failures that were not held for what no size can change, and the first one's reason.
   int spoilt = 0;
   std::string why_spoilt = {};
+  /// If it did not hold for its refusals, the commonest of Trial::refused_for.
+  std::string refused_for = {};
 
   int runs_held() const { return runs - failures - spoilt; }
   /// Of the means: 1 is at the limits.
