@@ -91,7 +91,7 @@ bool Recaller::is_recalling() const { return context_.now < recalled_ + kRecallL
 
 void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
   const KeptSamples::Block* block = kept_.find_copy(pull.block);
-  if (block == nullptr || try_of(*block) != pull.failures) return;
+  if (block == nullptr || try_of(*block) != pull.failures || context_.now < block->rests_until) return;
   const bool under_way = std::ranges::any_of(
       transfers_, [&](const Transfer& other) { return other.id == pull.block && other.server == server; });
   if (under_way || transfers_.full()) return;
@@ -124,7 +124,7 @@ void Recaller::on_undecodable(const protocol::Undecodable& said) {
 }
 
 bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
-  const KeptSamples::Block* block = kept_.find_copy(transfer.id);
+  KeptSamples::Block* block = kept_.find_copy(transfer.id);
   if (block == nullptr) return true;
   if (!std::exchange(transfer.has_begun, true)) {
     record_.resize(kept_.record_bytes(*block));
@@ -141,6 +141,9 @@ bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
                   part);
     room -= std::ssize(part);
   }
+  // A pull may have crossed the last parts, and would have the block sent and decoded twice.
+  block->rests_until =
+      std::max(block->rests_until, context_.now + 2 * context_.settings.fibre_delay + kSlotTime);
   return true;
 }
 
