@@ -3,6 +3,8 @@
 **Problem.** The fronthaul saturates before the cores do, and each bit of width is 15% of a 64QAM block's bytes. Quantisation
 noise is about `2.5 / 4^width` of the signal, so what a block can bear follows from its SNR, and so from its MCS.
 
+This holds for one layer. [Several](layers-on-the-air.md#layers-that-arrive-alike) get at least 9 bits.
+
 Loss against OCUDU's uncompressed receiver at 10% errors, over 28 MCSs at 2 and 64 PRBs
 (`bench_phy_tables curve --blocks 15000 --seed 21`, with `--width` or with `adaptive_width` changed).
 

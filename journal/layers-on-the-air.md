@@ -7,7 +7,7 @@ That is the best case, and the delay lines, whose paths are all drawn apart, are
 
 **Widths.** Decibels lost against five more bits, at 10% errors on 8 PRBs of TDLA30. The columns are bits more than one layer on one stream has, and the ranges are over MCS 4, 10, 17, 23 and 27.
 
-| layers and antennas | 0 | 1 | 2 | chosen |
+| layers and antennas | 0 | 1 | 2 | chosen until 0.7.1 |
 | --- | --- | --- | --- | --- |
 | 1 on 1 | 0.05 to 0.23 | | | 0 |
 | 2 on 4 | 0.11 to 0.20 | 0.01 to 0.04 | | 0 |
@@ -36,3 +36,26 @@ They reach 70% at -1.3, 16.1, -4.9 and 9.1 dB, where 1.4, 19.2, -2.2 and 11.6 ar
 
 A slot of 273 PRBs at MCS 27 on a flat channel to four antennas took the devices and the air 340 us of CPU with one layer, and 510 with two. Compression took 90, and decoding 500 and 1,210. The host was heavily loaded, so only the ratios count.
 Drawing the noise and applying the channel each take about two fifths of the air's time.
+
+## Layers that arrive alike
+
+The widths above were measured on channels whose layers are drawn apart. In line of sight they can arrive from nearly one direction, and separating them raises the noise of compression by 20 dB or more. Two layers with 18 dB each then never passed MCS 10 at 6 bits ([W3701](bugs/W3701-close-layers-never-pass.md)).
+
+| option | |
+| --- | --- |
+| The site widens a block when it sees its pilots | the link was admitted before there were samples, so close layers would overfill it. Reserving for that costs as much as sending it |
+| Go by the device's last blocks | a first block has none, and a device that moves would fail until the width followed. It needs state for each device, and a width in the plan |
+| The radio unit rotates its antennas to the strongest direction, so that the weak stream gets its own exponent | no more bytes, but it helps only where that direction holds across the band, and no standard unit does it |
+| **At least 9 bits for several layers** | chosen. It is what an O-RU sends, and it needs no knowledge of the channel |
+
+Only the last was built. Simulated, on one seed each:
+
+| scenario | uplink Gbit/s before | after | first tries failed before | after |
+| --- | --- | --- | --- | --- |
+| `kestrel`, one layer, 0.02 s | 41.11 | 41.11 | 9.8% | 9.8% |
+| `mixed`, 0.3 s with no crash | 1.01 | 1.14 | 8.5% | 8.1% |
+| `peak-cells`, 0.2 s | 10.40 | 11.65 | 0 | 0 |
+
+`peak-cells` is overloaded in that run, and refuses 24.5% of its PRBs against 22.9%. The cost is greatest for two layers of QPSK on four antennas, whose PRB grows from 13 bytes to 28. A pool whose layers are known to be well apart can set `fronthaul.compression` lower.
+
+The wider records also showed a race in recovery. A server's pull could cross a record's last parts, so the site sent it again and it was decoded twice. The site now ignores pulls for a round trip after a transfer. `shapes.EveryShape.IsRecoveredFromTheThirdCopyOfASiteThatRestarts` fails without that.

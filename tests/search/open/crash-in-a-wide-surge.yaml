@@ -1,4 +1,4 @@
-seed: 173400452
+seed: 173400460
 time_scale: 1
 duration_s: 0.03
 sites: 125
