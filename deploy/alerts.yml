@@ -186,10 +186,14 @@ groups:
           summary: "{{ $value }} sites avoid {{ $labels.server }}, which loses or delays far more than other servers"
           description: "Check its cable, port and host, or drain it. Sites take it back by themselves once it is well."
       - alert: RanpoolCellDecodesNothing
-        # The gauge finds one carrier beside others that work. The rates find a site with too little traffic for it.
+        # The gauge finds one carrier beside others that work. The rates find a site with too little traffic for it,
+        # unless most of its failures are grants that nobody used.
         expr: >-
           (rate(ranpool_failed_total[1m]) or irate(ranpool_failed_total[3m])) > 0
-          and (ranpool_failing_carriers > 0 or (rate(ranpool_acked_total[1m]) or irate(ranpool_acked_total[3m])) == 0)
+          and (ranpool_failing_carriers > 0 or (
+          (rate(ranpool_acked_total[1m]) or irate(ranpool_acked_total[3m])) == 0
+          unless (rate(ranpool_unused_grants_total[1m]) or irate(ranpool_unused_grants_total[3m]))
+          >= 0.5 * (rate(ranpool_failed_total[1m]) or irate(ranpool_failed_total[3m]))))
         for: 2m
         labels: {severity: page}
         annotations:

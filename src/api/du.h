@@ -148,8 +148,8 @@ struct PuschResult {
   Status status = Status::kMissed;
   std::string reason;
   std::vector<std::uint8_t> bytes;  ///< the transport block, with kOk
-  /// Of this transmission, with kOk and kCrcFailed. Not a number if the pool has not measured it, as when it
-  /// already had the block from an earlier one.
+  /// With kOk and kCrcFailed, a layer's behind the equaliser. NaN if the pool has not measured, as when it
+  /// had the block from an earlier transmission. The offset is also NaN if no pilots were heard.
   float sinr_db = std::numeric_limits<float>::quiet_NaN();
   float timing_offset_ns = std::numeric_limits<float>::quiet_NaN();  ///< positive if the UE is late
 };

@@ -58,8 +58,8 @@ enum class TbCrcStatus : std::uint8_t {
 /// Of one transmission, by its pilots as they crossed the fronthaul. So the noise includes that of
 /// compression, which is 20 dB below the signal at QPSK unless `fronthaul.compression` is raised.
 struct Measurement {
-  float sinr_db = 0;           ///< to 0.5 dB, of one layer with the antennas combined
-  float timing_offset_ns = 0;  ///< positive if the UE is late, and 0 if noise could explain it
+  float sinr_db = 0;           ///< to 0.5 dB, of one layer behind the equaliser
+  float timing_offset_ns = 0;  ///< positive if the UE is late, and NaN if its pilots were not heard
 };
 
 /// One block of a downlink slot.

@@ -46,6 +46,7 @@ class Uplink {
     std::uint8_t early_symbols = 0;  ///< that are in the slot's `early` stream
     bool is_streamed = false;
     bool is_measured = false;
+    bool was_silent = false;
     bool ended = false;
 
     bool is_answered() const { return section.width != 0 || (ended && !outcome.is_unanswered); }

@@ -66,6 +66,8 @@ FAULTS: list[tuple[str, Series]] = [
     ("SiteUnserved", STOPPED | {"failed_total": 0, "missed_total": 0}),
     ("CellDecodesNothing", STOPPED | {"missed_total": 0, "refused_total": 0}),
     ("CellDecodesNothing", {"failing_carriers": 1}),
+    ("CellDecodesNothing", STOPPED | {"missed_total": 0, "refused_total": 0, "unused_grants_total": 100}),
+    ("", STOPPED | {"missed_total": 0, "refused_total": 0, "unused_grants_total": 890}),
     ("DeliveryStalled", {"delivered_total": 0}),
     ("DownlinkBlank", {"downlink_blank_total": 13}),
     ("DownlinkBlank", {"downlink_blank_total": 4000, "slots_aired_total": 0}),

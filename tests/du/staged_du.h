@@ -29,6 +29,11 @@ struct Air {
   float snr_db = 25;
   float delay_ns = 0;
   Nanos handed_in = 0;  ///< after the slot's end
+  float level = 1;      ///< of the signal alone. 0 leaves noise
+  /// If not 0, layer n arrives as column `n * layer_step` of a DFT matrix, so 1 is orthogonal.
+  float layer_step = 0;
+  /// Changes what the device sends from what was granted.
+  void (*misread)(PuschPdu&) = nullptr;
 };
 
 /// A DU's client between real nodes, with the real receiver, on a virtual clock. Of every answer it expects
@@ -77,8 +82,10 @@ class StagedDu final : Listener, fake::MemoryApplication {
     std::vector<std::uint8_t>& block = blocks_[{pdu.rnti, pdu.harq_process_id}];
     if (pdu.new_data) block.clear();
     while (std::ssize(block) < pdu.tb_size) block.push_back(static_cast<std::uint8_t>(random_()));
+    PuschPdu as_sent = pdu;
+    if (air.misread != nullptr) air.misread(as_sent);
     on_air_.emplace(cell().start_of(pdu.slot + 1).count() + air.handed_in,
-                    std::pair(pdu, heard(pdu, modulate_pusch(cell(), pdu, block), air)));
+                    std::pair(pdu, heard(pdu, modulate_pusch(cell(), as_sent, block), air)));
     sent_[handles_ + 1] = block;
     return tell(pdu);
   }
@@ -107,7 +114,14 @@ class StagedDu final : Listener, fake::MemoryApplication {
   bool has_all_answers() const { return puschs.size() + pdschs.size() == handles_; }
 
  private:
-  /// Antenna n hears layer n, or the last.
+  std::complex<float> path(const Air& air, int antenna, int layer, int layers) const {
+    // Antenna n hears layer n, or the last.
+    if (air.layer_step == 0) return layer == std::min(antenna, layers - 1) ? air.level : 0;
+    const float turns =
+        air.layer_step * static_cast<float>(antenna * layer) / static_cast<float>(cell().antennas);
+    return std::polar(air.level / std::sqrt(static_cast<float>(layers)),
+                      2 * std::numbers::pi_v<float> * turns);
+  }
   std::vector<Iq> heard(const PuschPdu& pdu, const std::vector<Iq>& layers, const Air& air) {
     const std::size_t row = pdu.rb_size * kSubcarriersPerPrb;
     const std::size_t size = row * kSymbolsPerSlot;
@@ -116,9 +130,13 @@ class StagedDu final : Listener, fake::MemoryApplication {
         -2 * std::numbers::pi_v<float> * static_cast<float>(cell().scs_khz) * air.delay_ns * 1e-6F;
     std::vector<Iq> grid(cell().antennas * size);
     for (std::size_t at = 0; at < grid.size(); ++at) {
-      const Iq sent = layers[std::min<std::size_t>(at / size, pdu.nr_of_layers - 1) * size + at % size];
-      const auto value =
-          std::complex<float>(sent.i, sent.q) * std::polar(1.0F, turn * static_cast<float>(at % row));
+      std::complex<float> value;
+      for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
+        const Iq sent = layers[layer * size + at % size];
+        value += std::complex<float>(sent.i, sent.q) *
+                 path(air, static_cast<int>(at / size), layer, pdu.nr_of_layers);
+      }
+      value *= std::polar(1.0F, turn * static_cast<float>(at % row));
       grid[at] = {static_cast<std::int16_t>(value.real() + noise(random_)),
                   static_cast<std::int16_t>(value.imag() + noise(random_))};
     }

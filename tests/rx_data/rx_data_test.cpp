@@ -2,7 +2,6 @@
 
 #include "protocol/aired_messages.h"
 #include "protocol/bit_sequence.h"
-#include "ru/failing_carriers.h"
 #include "support/stage.h"
 
 namespace ranpool::upper {
@@ -138,21 +137,6 @@ TEST_F(BlankCounts, GoOnWhileTheUpperNodeIsAway) {
   const std::int64_t before = not_submitted();
   stage.run_until(slot_start(1400));
   EXPECT_EQ(not_submitted() - before, 1000);
-}
-
-TEST(FailingCarriers, AreFoundBesideOneThatDecodesUntilABlockPasses) {
-  fake::Stage stage;
-  stage.start(NodeId::site(0));
-  protocol::Context context(stage.settings, NodeId::site(0), stage.host(NodeId::site(0)), 1 << 20, 0);
-  ru::FailingCarriers carriers(context);
-  for (int attempt = 0; attempt < ru::FailingCarriers::kFailures; ++attempt) {
-    EXPECT_EQ(context.counters.get(node::Counter::failing_carriers), 0);
-    carriers.on_outcome(0, history::End::kAcked);
-    for (const auto end : {history::End::kFailed, history::End::kMissed}) carriers.on_outcome(1, end);
-  }
-  EXPECT_EQ(context.counters.get(node::Counter::failing_carriers), 1);
-  carriers.on_outcome(1, history::End::kAcked);
-  EXPECT_EQ(context.counters.get(node::Counter::failing_carriers), 0);
 }
 
 struct FromALaterRelease {

@@ -4,6 +4,7 @@
 #define RANPOOL_SLOTS_COUNTERS(X)                                                                   \
   X(acked, "site: attempts acknowledged")                                                           \
   X(failed, "site: attempts decoded in time that did not pass")                                     \
+  X(unused_grants, "site: failed attempts that held only noise, as when no device used the grant")  \
   X(refused, "site: attempts refused")                                                              \
   X(missed, "site: attempts with no verdict by the deadline")                                       \
   X(missed_no_grant, "site: missed attempts that no server admitted or refused")                    \
