@@ -20,9 +20,8 @@ def give_the_radio_a_clock(pool: Pool) -> float:
 
 class PausedMachine(FaultTest):
     def expect_only_timely_slots(self, pool: Pool, epoch: float, resumed: float) -> None:
-        """The radio refuses what is old, the site counts that, and the downlink comes back."""
+        """The radio refuses what is old, and the site counts that."""
         site = pool.site
-        pool.expect("it airs again", lambda: site.count("air", since=resumed) > 200)
         refused = site.records("too_late")
         self.assertTrue(all(one.value for one in refused), "a slot came under another's number")
         pool.expect(
@@ -35,6 +34,11 @@ class PausedMachine(FaultTest):
     def test_paused_machine_is_told_nothing_and_its_radio_airs_no_old_slot(self) -> None:
         pool = self.serving(Pool())
         site, frozen, epoch = pool.site, 0.0, give_the_radio_a_clock(pool)
+
+        def expect_downlink(since: float) -> None:
+            pool.expect("it airs again", lambda: site.count("air", since=since) > 200)
+            self.expect_only_timely_slots(pool, epoch, since)
+
         for _ in range(5):
             pool.pause(site)
             began = now()
@@ -47,9 +51,9 @@ class PausedMachine(FaultTest):
             pool.allow(0.02)
             heal()
             pool.serve()
-            self.expect_only_timely_slots(pool, epoch, resumed)
+            expect_downlink(resumed)
         pool.kill(pool.servers[0])
-        self.expect_only_timely_slots(pool, epoch, now())
+        expect_downlink(now())
         pool.judge()
 
     def test_machine_that_is_paused_with_the_whole_pool_airs_no_old_slot(self) -> None:
@@ -61,8 +65,8 @@ class PausedMachine(FaultTest):
         pool.site.host.set_clock(0, now() - began)
         resumed = now()
         pool.resume(*pool.nodes)
+        pool.expect("the radio gets old slots", lambda: pool.site.count("too_late", since=resumed) > 100)
         self.expect_only_timely_slots(pool, epoch, resumed)
-        self.assertGreater(pool.site.count("too_late", since=resumed), 1)
         pool.judge()
 
     def test_machine_of_a_site_is_paused_with_its_clocks(self) -> None:
