@@ -3,7 +3,8 @@
 Live results for promise 5 here rest on a rule that called a missed slot rig-late too readily ([V302](bugs/V302-every-miss-of-a-busy-site-is-rig-late.md)), so some of those slots may be the pool's.
 
 **Problem.** While the upper layers are away, servers hold up to 256 MB each of acknowledged blocks, in memory only. A sync takes 0.4 to
-several ms, so no ACK can wait for one, and a server has no core to spare for a writer.
+several ms, so no ACK can wait for one, and a server has no core to spare for a writer. That is the default: on faster disks,
+[an ACK can wait](ack-after-disk.md).
 
 | Store | Verdict |
 | --- | --- |

@@ -66,7 +66,8 @@ class RecordFile:
         whole = text[: text.rfind("\n") + 1]
         self._read += len(whole)
         for line in whole.splitlines():
-            kind, *words = line.split()
+            # A SIGKILL can end a write between two pages. The next life's first record then shares its line.
+            kind, *words = line[max(line.rfind("start "), 0) :].split()
             place, seq, value, slot, ns = map(int, words)
             self._records.append(Record(kind, place, seq, value, slot, ns / 1e9 / TIME_SCALE))
         return self._records
