@@ -28,6 +28,16 @@ groups:
         annotations:
           summary: "A loss cannot be ruled out at {{ $value }} sites of {{ $labels.node }}"
           description: "The upper node's log names who is awaited and who has restarted. It clears when they answer. If that cannot happen, run `ranpool pool accept`."
+      # This too often comes just after a start.
+      - alert: RanpoolSiteVouchesAlone
+        expr: >-
+          increase(ranpool_vouched_by_site_alone_total[15m]) > 0
+          or (ranpool_vouched_by_site_alone_total > 0 unless ranpool_vouched_by_site_alone_total == last_over_time(ranpool_vouched_by_site_alone_total[1d] offset 15m))
+          or (ranpool_vouched_by_site_alone_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
+        labels: {severity: ticket}
+        annotations:
+          summary: "A site of {{ $labels.node }} has paused or restarted, and too few servers can vouch for that time"
+          description: "The upper node's log names it. Nothing is lost, unless its host was put back from a snapshot of its memory. This clears by itself."
       - alert: RanpoolLedgerBehind
         expr: ranpool_ledgers_behind > 0
         labels: {severity: page}

@@ -40,11 +40,13 @@ The site could refuse every boot that the ledger has not recorded. But to the si
 
 ## A site's host goes back with its memory
 
-In history A a site's virtual machine is paused, both holders lose their disks, and it goes on. In B it was saved at that moment, acknowledged more, and was put back after the holders' loss, all while the upper node was away. Every bit that is left is the same, so whatever pages in B pages after each such pause in A. There the third copies have lost nothing.
+While the upper node is away, a site's host pauses or its process crashes, its servers are destroyed, and it goes on. That is history A, and the third copies have lost nothing. In B all of the host's memory and disk was saved at that moment. The site acknowledged more, and was put back after the servers' loss. Those ACKs were written only to that host and to the servers, so every bit that is left is the same in both, for ever.
 
 State that is put back as files is [told apart](bugs/L406-old-state-serves-at-once.md).
 
-**Verdict: fails.** The histories are alike, but they need no different answers. Two domains have failed in A, and a pool that cannot know may page. It could also refuse B's ACKs while the upper node is away. A page for each pause was built and undone. This is open as [L842](bugs/L842-snapshot-of-a-sites-memory.md).
+**An earlier verdict was that this fails,** since a pool that cannot know may page in both. That was built twice and undone, because A is ordinary: a crash of all processes, a stop with a faded phone, or a stall beside two dead servers. Each needless page was then filed as a bug. The two histories can have only one answer.
+
+**The claim now** is that B is outside the fault model. All three copies are destroyed, and the site says that its memory is whole when it is not, so it lies about its past. The pool says what is true in both: a ticket, that only the site's own word covers that span. [L842](bugs/L842-snapshot-of-a-sites-memory.md) has the other answers and the tests.
 
 ## An end whose ledger was given up
 

@@ -8,7 +8,7 @@
 
 **Cause.** Only the roll's servers can vouch for a pause, and a silent server stays in the roll until it is removed.
 
-**Fix.** The page for a pause is undone, so [L842](L842-snapshot-of-a-sites-memory.md) is open again. A page after each stall of a host would teach operators to accept real ones.
+**Fix.** The page for a pause is undone, and [L842](L842-snapshot-of-a-sites-memory.md) raises a ticket instead. A page after each stall of a host would teach operators to accept real ones.
 
 **Test.** `faults.site_pauses_long_after_two_servers_died` and `faults.whole_pool_pauses_with_no_page`.
 

@@ -1,6 +1,7 @@
 #include "ru/custody.h"
 
 #include "protocol/block_check.h"
+#include "protocol/pause_messages.h"
 #include "protocol/subject.h"
 
 namespace ranpool::ru {
@@ -313,6 +314,9 @@ bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
       return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });
     case Safe::kType:
       return for_each_entry<Safe>(payload, [&](const Safe& safe) { return marks_.on_safe(safe.block); });
+    case Pauses::kType:
+      return for_each_entry<Pauses>(payload,
+                                    [&](const Pauses& said) { marks_.on_judged_pauses(said.count); });
     case Intake::kType:
       return for_each_entry<Intake>(payload, [&](const Intake& intake) { intake_.on_intake(intake); });
     case Vacancy::kType:

@@ -2,6 +2,7 @@
 
 #include <boost/range/irange.hpp>
 
+#include "ru/freed_samples.h"
 #include "ru/holder_watch.h"
 #include "ru/intake_bucket.h"
 #include "ru/mark_reporter.h"
@@ -37,6 +38,10 @@ class Custody {
   void hear_server(const node::Envelope& envelope) {
     holders_.on_heard(envelope);
     roll_.former_lives().on_heard(envelope);
+  }
+  /// As tell_freed_samples.
+  bool answer_inquiry(const node::Datagram& datagram) {
+    return tell_freed_samples(context_, mac_, kept_, run_, datagram);
   }
   /// Whether the datagram was good.
   bool from_upper(const node::Datagram& datagram);

@@ -1,5 +1,8 @@
 #include "ru/mark_reporter.h"
 
+#include "node/air_clock.h"
+#include "protocol/pause_messages.h"
+
 namespace ranpool::ru {
 namespace {
 constexpr Slot kRepeatSlots = 4;
@@ -268,10 +271,13 @@ void MarkReporter::report_leaves() {
 }
 
 void MarkReporter::report(Slot slot, protocol::Pair pair) {
+  if (served_in_ && slot - *served_in_ >= protocol::Pauses::kLeast) ++pauses_;
+  served_in_ = run_.is_serving() && node::AirClock::is_set(context_.now) ? std::optional(slot) : std::nullopt;
   if (++reports_ % kSweepSlots == 0 && (unsafe_users_ > 0 || !mac_.departures().empty())) sweep();
   strays_due_ |= reports_ % kSweepSlots == 0 && kept_.has_strays();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   news_ = false;
+  if (judged_pauses_ < pauses_) outbox_.add(protocol::Pauses{pauses_});
   if (!is_named_)
     outbox_.add(protocol::RunStart{
         upper_, context_.host.folder_id(), run_.least_generation(),

@@ -32,6 +32,7 @@ class MarkReporter {
   bool on_echo(const protocol::BlockId& mark);
   bool on_safe(const protocol::BlockId& said);
   bool on_vacancy(const protocol::Vacancy& vacancy);
+  void on_judged_pauses(std::uint32_t count) { judged_pauses_ = std::max(judged_pauses_, count); }
   /// The upper node has to hear everything again.
   void start_over();
   /// Whether the upper node has echoed every mark, and was heard just now. If it was not, it is asked.
@@ -100,6 +101,9 @@ class MarkReporter {
   std::size_t next_leave_ = 0;
   std::size_t next_unsafe_ = 0;
   std::size_t next_unvacated_ = 0;
+  std::optional<Slot> served_in_;  ///< the last report's slot, if the run served then
+  std::uint32_t pauses_ = 0;       ///< as protocol::Pauses
+  std::uint32_t judged_pauses_ = 0;
   protocol::PairNotice notice_{.slot = slot_at(kLongAgo), .pair = {}};
 };
 

@@ -35,7 +35,7 @@ class RadioUnit final : public node::Node {
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
-    if (!context_.accepts(datagram)) return;
+    if (custody_.answer_inquiry(datagram) || !context_.accepts(datagram)) return;
     if (!node::AirClock::is_set(now)) return static_cast<void>(clock_.on_datagram(datagram));
     if (!route(datagram)) context_.count(node::Counter::bad_messages);
   }

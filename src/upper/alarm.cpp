@@ -1,6 +1,6 @@
 #include "upper/alarm.h"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include <boost/range/irange.hpp>
 
@@ -12,24 +12,12 @@ namespace {
 using node::Counter;
 using protocol::PlantedBug;
 
-constexpr Nanos kPageAfter = millis(1000);
-// The unit of Head::doubted, and the most that one stall of this node counts for.
-constexpr Nanos kTenth = millis(100);
 constexpr Slot kSilentSite = slot_at(millis(20));
 // Any server that a Holding says it has just heard is then in the boot that this node knows.
 constexpr Slot kAfterARestart = slot_at(2 * protocol::Holding::kJustHeard);
 constexpr Slot kForAnEcho = slot_at(millis(60));
-// One that serves greets this node twice in that time.
-constexpr Slot kUnheardServer = slot_at(millis(100));
-constexpr Slot kSilentServer = slot_at(millis(250));
 constexpr Slot kToNameUsers = slot_at(millis(20));
 constexpr Slot kSlotsPerLook = 16;
-
-std::string names_of(const std::vector<NodeId>& nodes) {
-  std::vector<std::string> names;
-  std::ranges::transform(nodes, std::back_inserter(names), &NodeId::name);
-  return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
-}
 
 // The low bits of a doubt's name tell apart two doubts of the same runs.
 constexpr std::uint64_t kChangeBits = 0xFFFF;
@@ -61,7 +49,7 @@ Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Place
       census_(census),
       warrantor_(warrantor) {
   on_runs();
-  (are_earlier_settled_ ? silent_for_ : unsettled_for_) = ledger.head().doubted * kTenth;
+  (are_earlier_settled_ ? silent_for_ : unsettled_for_) = ledger.head().doubted * kUnitOfDoubt;
 }
 
 void Alarm::on_runs() {
@@ -157,6 +145,7 @@ void Alarm::accept_doubt(Slot silence) {
     ledger_.set_run(run);
   }
   settle_earlier();
+  unproven_for_ = 0;
   page(silence);
 }
 
@@ -270,26 +259,33 @@ void Alarm::judge_pairs(const Census::Answers& answers, const Witnesses& witness
 }
 
 Witnesses Alarm::witnesses() const {
-  std::vector<BootTag> heard(context_.settings.servers);
-  for (int server = 0; server < std::ssize(heard); ++server) {
-    const BootTag boot = boots_.of(server);
-    const BootTag rolled = ledger_.roll()[server];
-    const bool is_silent = boots_.silence_of(server) > (boot == 0 ? kUnheardServer : kSilentServer);
-    heard[server] = boot != 0 && boot != rolled ? boot : is_silent ? 0 : rolled;
-  }
-  return {context_.settings, ledger_.roll(), boots_, heard};
+  return Witnesses::by_greetings(context_.settings, ledger_.roll(), boots_);
 }
 
 void Alarm::count_time(Slot silence) {
   const Nanos now = context_.steady(context_.now);
   const bool is_first = counted_ == kNever;
-  const Nanos passed = is_first ? 0 : std::clamp<Nanos>(now - counted_, 0, kTenth);
+  // A stall of this node counts for one unit at most.
+  const Nanos passed = is_first ? 0 : std::clamp<Nanos>(now - counted_, 0, kUnitOfDoubt);
   counted_ = now;
   if (settled_at_ == kNever && node::AirClock::is_set(context_.now)) settled_at_ = context_.now;
   const bool is_heard = silence <= std::exchange(last_silence_, silence) && !is_first;
   silences_ += is_heard ? 1 : 0;
   silent_for_ = is_heard ? 0 : silent_for_ + passed;
   unsettled_for_ = !doubts_earlier() ? 0 : unsettled_for_ + passed;
+}
+
+void Alarm::on_unproven_ledger(const Witnesses& servers) {
+  // The inquiry's wait has been that of the runs too.
+  silent_for_ = unsettled_for_ = kPageAfter;
+  unproven_for_ = Witnesses::kSilent + kSlotsPerLook;
+  pages_.set(node::kInDoubtPage, 1, name_of_doubt(0));
+  context_.host.log(
+      true,
+      fmt::format("{}: a loss cannot be ruled out. Neither its memory nor enough servers can show that its "
+                  "ledger is the latest, and the application goes on from that. {} Start what is awaited. "
+                  "If that does not clear this, run `ranpool pool accept`",
+                  NodeId::site(ledger_.site()).name(), servers.describe()));
 }
 
 void Alarm::page(Slot silence) {
@@ -305,19 +301,19 @@ void Alarm::page(Slot silence) {
   // shortest life counts.
   Head head = ledger_.head();
   const Nanos doubted = servers ? std::min(std::max(silent_for_, unsettled_for_), kPageAfter) : 0;
-  head.doubted = static_cast<std::uint8_t>((doubted + kTenth - 1) / kTenth);
+  head.doubted = static_cast<std::uint8_t>((doubted + kUnitOfDoubt - 1) / kUnitOfDoubt);
   if (is_in_question || head.doubted < ledger_.head().doubted) ledger_.set_head(head);
-  const bool pages = is_in_question && (is_silent || is_replaced);
+  const bool pages = unproven_for_ > 0 || (is_in_question && (is_silent || is_replaced));
   if (pages_.set(node::kInDoubtPage, pages ? 1 : 0, pages ? name_of_doubt(silence) : 0)) {
     context_.host.log(
         pages,
         pages ? fmt::format(
                     "{}: a loss cannot be ruled out. It {} without a clean stop, and servers of two failure "
-                    "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. A server that was "
+                    "domains cannot vouch for its last blocks. {} A server that was "
                     "cut off from all nodes counts as restarted. {}Start what is awaited. If that does not "
                     "clear this, run `ranpool pool accept`",
                     site, is_replaced ? "has restarted or been removed" : "has gone silent",
-                    names_of(servers->silent), names_of(servers->restarted), doubt_of_own_link(boots_))
+                    servers->describe(), doubt_of_own_link(boots_))
               : fmt::format("{}: a loss is no longer in question", site));
   }
   if (const std::vector<NodeId> silent = census_.silent(); !silent.empty()) {
@@ -342,8 +338,10 @@ void Alarm::on_stop(Slot silence) {
 
 void Alarm::tick(Slot silence, bool is_vouched, std::int64_t& questions) {
   is_vouched_ = is_vouched;
+  unproven_for_ = is_vouched ? 0 : std::max<Slot>(unproven_for_ - 1, 0);
   if (context_.planted(PlantedBug::kTrustSuccessor) && !are_earlier_settled_) settle_earlier();
   count_time(silence);
+  own_word_.tick();
   wants_freed_ |= silence == slot_at(kPageAfter) || (is_behind() && boots_.now() == users_named_);
   if (places_.has_doubts() &&
       ((are_earlier_settled_ && !is_behind()) || context_.planted(PlantedBug::kAskNobody)))

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "upper/own_word.h"
 #include "upper/pages.h"
 #include "upper/places.h"
 #include "upper/warrantor.h"
@@ -35,7 +36,10 @@ class Alarm {
   /// `ranpool pool accept`. A page ends only if it is still about what it was when it got that name.
   /// `silence` is as for `tick`, and `is_away` says that the present run cannot tell what the ledger lacks.
   void accept(const node::PageNames& accepted, Slot silence, bool is_away);
+  /// Pages at once, before the application resumes. `servers` are as the Inquiry found them.
+  void on_unproven_ledger(const Witnesses& servers);
   Pages& pages() { return pages_; }
+  OwnWord& own_word() { return own_word_; }
   /// Once a slot. `silence` is the present run's, in slots, and `questions` is as for Census::tick.
   /// `is_vouched` says that it serves, with the ACKs and third copies of all unsettled runs in its memory.
   void tick(Slot silence, bool is_vouched, std::int64_t& questions);
@@ -84,6 +88,9 @@ class Alarm {
   Nanos counted_ = kNever;
   Nanos settled_at_ = kNever;  ///< the first tick with a set clock since a run last was
   Slot gone_at_ = -1;          ///< as Boots::now: the last round in which no server heard the site
+  /// For so many more ticks the Inquiry's page stands. By then this life has heard who can vouch, and the
+  /// runs that nobody could prove are in doubt by the usual rule.
+  Slot unproven_for_ = 0;
   bool wants_pairs_ = false;
   /// Only the servers can show that an application has gone back while its site is away.
   bool wants_freed_ = true;
@@ -94,6 +101,7 @@ class Alarm {
   std::uint64_t accepted_ = 0;  ///< the name of a doubt whose page stands until the leases have ended
   Slot last_silence_ = 0;
   Pages pages_{context_.counters};
+  OwnWord own_word_{context_, ledger_, boots_};
 };
 
 }  // namespace ranpool::upper

@@ -5,6 +5,11 @@
 
 namespace ranpool::upper {
 
+/// The unit of Head::doubted.
+inline constexpr Nanos kUnitOfDoubt = millis(100);
+/// A doubt pages once it has stood for that long, so that nodes which start together raise none.
+inline constexpr Nanos kPageAfter = millis(1000);
+
 /// One site's pages: its shares of their gauges, and the names by which `ranpool pool accept` knows them.
 class Pages {
  public:

@@ -1,5 +1,7 @@
 #include "upper/site_link.h"
 
+#include "protocol/pause_messages.h"
+
 namespace ranpool::upper {
 namespace {
 
@@ -169,6 +171,10 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
           [&](const OldMark& mark) { places_.on_old_mark(mark); });
     case Gone::kType:
       return each.operator()<Gone>(has_own_block, [&](const Gone& gone) { places_.on_gone(gone); });
+    case Pauses::kType:
+      return for_each_entry<Pauses>(payload, [&](const Pauses& said) {
+        if (alarm_.own_word().on_skip(run(), said.count)) outbox_.add(said);
+      });
     case Seal::kType:
       return for_each_entry<Seal>(payload, [&](const Seal& seal) {
         stopping_ = run();
@@ -242,6 +248,7 @@ void SiteLink::on_stop() {
 
 void SiteLink::on_echo(const RollEcho& echo) {
   store_new_servers();
+  if (!alarm_.are_earlier_settled() && speaks_for_all()) alarm_.own_word().on_skip(run(), 0);
   // It closes a roll only once every ACK that its memory knows of is safe.
   if (roll_.on_echo(echo, speaks_for_all(), outbox_) && !alarm_.are_earlier_settled())
     alarm_.settle_earlier();
@@ -428,6 +435,7 @@ void SiteLink::store_new_servers() {
 void SiteLink::follow_store() {
   store_new_servers();
   alarm_.accept(turn_.tick(alarm_.pages().names()), silence(), run() == 0 || silence() > kSilentSlots);
+  if (const std::optional<Witnesses> servers = inquiry_.take_doubt()) alarm_.on_unproven_ledger(*servers);
 }
 
 void SiteLink::tick(std::int64_t& questions, std::optional<Intake> intake) {

@@ -42,6 +42,7 @@ FAULTS: list[tuple[str, Series]] = [
     ("DataLost", {"lost_blocks_total": 1}),
     ("BlocksMissing", {"missing_blocks": 4}),
     ("LossNotRuledOut", {"runs_in_doubt": 1}),
+    ("SiteVouchesAlone", {"vouched_by_site_alone_total": 1}),
     ("LedgerBehind", {"ledgers_behind": 1}),
     ("AwaitsInit", {"awaits_init": 2, "awaits_turn": 1}),
     ("LedgerHalfFull", {"ledgers_half_full": 1}),

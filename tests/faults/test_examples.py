@@ -4,7 +4,7 @@ import random
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.system import BUILD
 
 EXAMPLES = BUILD / "examples"
@@ -66,7 +66,6 @@ class Examples(FaultTest):
     def test_receiver_is_not_rolled_back_by_a_log_that_is_a_moment_old(self) -> None:
         self.restore_a_log_that_is_a_moment_old(restarts_servers=False)
 
-    @open_bug("W463")
     def test_receiver_is_not_rolled_back_though_the_servers_have_restarted(self) -> None:
         self.restore_a_log_that_is_a_moment_old(restarts_servers=True)
 

@@ -1,18 +1,7 @@
 """Exceptions of the manual that a pool could avoid by waiting, refusing or raising the alarm."""
 
-import mmap
-from pathlib import Path
-
-from harness import FaultTest, Pool, now, open_bug
-from harness.host import overwrite
+from harness import FaultTest, Pool
 from test_upper_failover import STORAGE
-
-
-def expect_no_silent_loss(pool: Pool) -> None:
-    pool.serve()
-    # A doubt pages after a second.
-    pool.allow(1.1, pool.alarms)
-    pool.expect("all comes, or it pages", lambda: not pool.ledger().missing() or pool.alarms())
 
 
 class UnprovenExceptions(FaultTest):
@@ -61,23 +50,6 @@ class UnprovenExceptions(FaultTest):
         pool.until("the page clears", lambda: not second.metric("runs_in_doubt"))
         self.assertFalse(pool.allow_service(0.4, 1, pool.site), "it got an ACK after its page had cleared")
 
-    def pause_while_the_servers_are_lost(self) -> Pool:
-        """No node can tell this from a snapshot that is put back after the site had served on."""
-        pool = self.serving(Pool())
-        pool.power_off(pool.upper)
-        pool.pause(pool.site)
-        pool.destroy(*pool.servers)
-        pool.allow(0.2)
-        pool.resume(pool.site)
-        return pool
-
-    @open_bug("L842")
-    def test_site_may_have_been_put_back_as_it_ran(self) -> None:
-        pool = self.pause_while_the_servers_are_lost()
-        pool.start()
-        pool.expect_service()
-        pool.expect("it pages", pool.alarms)
-
     def pause_briefly(self, pool: Pool) -> None:
         pool.pause(pool.site)
         pool.allow(0.15)
@@ -102,27 +74,6 @@ class UnprovenExceptions(FaultTest):
         self.pause_briefly(pool)
         pool.allow(2.5, pool.alarms)
         self.assertFalse(pool.alarms())
-
-    @open_bug("L842")
-    def test_site_is_put_back_with_its_memory(self) -> None:
-        pool = self.serving(Pool(settings={"history.mb": "off"}))
-        assert pool.site.process
-        pool.power_off(pool.upper)
-        mapped = Path(f"/proc/{pool.site.process.pid}/maps").read_text().split()
-        (path,) = (Path(word) for word in mapped if word.endswith(".age"))
-        # Like a snapshot, a mapping leaves the file's times alone.
-        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as age:
-            pool.pause(pool.site)
-            old_age, old = age[:], {state: state.read_bytes() for state in pool.site.host.memory.iterdir()}
-            pool.resume(pool.site)
-            pool.allow_service(1)
-            pool.kill(pool.site)
-            age[:] = old_age
-        pool.destroy(*pool.servers)
-        for state, content in old.items():
-            overwrite(state, content)
-        pool.start()
-        expect_no_silent_loss(pool)
 
     def test_all_disks_are_lost_together_with_the_store(self) -> None:
         pool = self.serving(Pool())

@@ -13,7 +13,11 @@ class Backup : public PlayedPool {
     mark(2);
     pass(millis(5));
     servers[0].freed = servers[1].freed = {{run, kUser, 1}};
+    freed_samples = {{kUser, 2}};
     latest = stage.application.ledgers;
+  }
+  void restart_servers() {
+    for (Server& server : servers) server = {.life = server.life + 1};
   }
   bool starts_with(const decltype(fake::Application::ledgers)& storage) {
     stage.application.ledgers = storage;
@@ -58,8 +62,11 @@ TEST_F(Backup, ThatIsAdoptedPagesAndIsRefusedAtNoLaterStart) {
 }
 
 TEST_F(Backup, PagesOnceASilentServerAnswersThoughItsLastBlockHasComeAgain) {
-  servers[0].is_up = servers[1].is_up = false;
-  EXPECT_TRUE(starts_with(backup));
+  servers[0].is_up = servers[1].is_up = reports = false;
+  stage.application.ledgers = backup;
+  restart_upper();
+  pass(millis(1100));
+  reports = true;
   begin(kFirstRun + 1, Phase::kFresh);
   for (const Seq seq : {0, 1}) release_of(kFirstRun, seq, 2, 1);
   pass(millis(20));
@@ -68,6 +75,60 @@ TEST_F(Backup, PagesOnceASilentServerAnswersThoughItsLastBlockHasComeAgain) {
   servers[0].is_up = true;
   pass(millis(260));
   EXPECT_EQ(counter(Counter::ledgers_behind), 1);
+}
+
+TEST_F(Backup, IsRefusedByTheSiteThoughTheServersHaveRestartedOrAreSilent) {
+  restart_servers();
+  for (const bool is_up : {true, false}) {
+    for (Server& server : servers) server.is_up = is_up;
+    EXPECT_FALSE(starts_with(backup));
+  }
+  EXPECT_TRUE(starts_with(latest));
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+}
+
+TEST_F(Backup, FromBeforeThePlacesNextUserIsRefusedByTheSite) {
+  restart_servers();
+  freed_samples = {{kUser, first_seq(1)}};
+  EXPECT_FALSE(starts_with(latest));
+}
+
+TEST_F(Backup, IsRefusedByAServerThatAnswersWithinASecond) {
+  servers[0].is_up = servers[1].is_up = reports = false;
+  stage.application.ledgers = backup;
+  restart_upper();
+  pass(millis(900));
+  EXPECT_EQ(counter(Counter::awaits_turn), 1);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+  servers[0].is_up = true;
+  pass(millis(30));
+  EXPECT_EQ(counter(Counter::ledgers_stale), 1);
+}
+
+TEST_F(Backup, ThatNobodyCanProvePagesBeforeItServesThoughTheNodeKeepsRestarting) {
+  restart_servers();
+  reports = false;
+  stage.application.ledgers = backup;
+  Nanos waited = 0;
+  for (; counter(Counter::runs_in_doubt) == 0 && waited < millis(2000); waited += kSlotTime) {
+    if (waited % millis(250) == 0) restart_upper();
+    ASSERT_EQ(counter(Counter::awaits_turn), 1);
+    pass(kSlotTime);
+  }
+  EXPECT_THAT(waited, testing::AllOf(testing::Gt(millis(1000)), testing::Lt(millis(2000))));
+  for (int step = 0; step < 100; ++step) {
+    pass(millis(5));
+    ASSERT_GE(counter(Counter::runs_in_doubt), 1);
+  }
+  EXPECT_EQ(counter(Counter::awaits_turn), 0);
+}
+
+TEST_F(Backup, AfterABlackoutPagesAndServesAtOnce) {
+  restart_servers();
+  run = kFirstRun + 1;
+  freed_samples.clear();
+  EXPECT_TRUE(starts_with(backup));
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
 }
 
 TEST_F(Backup, AnAcceptedPageComesBackOnlyForAnotherLoss) {

@@ -144,6 +144,7 @@ class PlayedPool : public testing::Test {
   RunId run = 0;
   protocol::Origin origin;  ///< of the copies that are released
   bool reports = true;
+  std::vector<protocol::BlockId> freed_samples;  ///< as the site answers an AskFreed, if it `reports`
 
  private:
   void tell_freed() {
@@ -153,6 +154,10 @@ class PlayedPool : public testing::Test {
     const NodeId to = packet.envelope.to;
     const auto places = static_cast<std::uint32_t>(stage.settings.users_per_site());
     for (const auto& asked : packet.entries<protocol::AskFreed>()) {
+      if (to.kind() == NodeKind::kSite) {
+        tell_freed_samples(to, asked);
+        continue;
+      }
       const Server& server = servers.at(to.index());
       if (!server.is_up) continue;
       const auto freed = std::span(server.freed).first(asked.site == kSite.index() ? server.freed.size() : 0);
@@ -162,6 +167,21 @@ class PlayedPool : public testing::Test {
         for (const protocol::CopyId& copy : freed) out.put(copy);
       });
     }
+  }
+  void tell_freed_samples(NodeId site, const protocol::AskFreed& asked) {
+    if (site == kSite && !reports) return;
+    const auto ends = std::span(freed_samples).first(site == kSite ? freed_samples.size() : 0);
+    const protocol::FreedSamples freed{
+        .asked = asked,
+        .run = site == kSite ? run : kFirstRun,
+        .warrant = site == kSite ? warrant_ : 0,
+        .has_users = true,
+        .next = static_cast<std::uint32_t>(stage.settings.users_per_site()),
+        .length = static_cast<std::uint16_t>(ends.size() * wire_size<protocol::BlockId>())};
+    stage.play({site}, kUpper, [&](auto& outbox) {
+      WireWriter out = outbox.add(freed, freed.length);
+      for (const protocol::BlockId& end : ends) out.put(end);
+    });
   }
   void answer(const fake::Packet& packet) {
     const NodeId to = packet.envelope.to;
