@@ -247,6 +247,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} refuses blocks because those it holds are not being confirmed"
           description: "Bring back the upper node. Stop no server until `held_bytes` has fallen."
+      - alert: RanpoolDiskSick
+        expr: ranpool_disk_sick > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} acknowledges nothing, since its disk is slow, full or failing"
+          description: "ACKs wait for this disk (`pool.ack_after: disk`). Its sites use other servers if there are any. Check the disk. If `spool_bytes` is near `spool.mb`, bring back the upper node."
       - alert: RanpoolSpoolBehind
         expr: (rate(ranpool_spool_overdue_seconds_total[30s]) or irate(ranpool_spool_overdue_seconds_total[3m])) > 0.01
         for: 10s

@@ -68,7 +68,7 @@ In 0.7.1 `new_until_ns` mended it after a pool's first day. The narrower claim i
 
 This one pages, so only the loss needs a reason. An ACK is due 2 ms after its slot. No bound holds for a disk's sync, and the product promises that nothing waits for a disk. So at its ACK a block may be only in memory, and a blackout at that instant leaves no copy.
 
-**Verdict: fails.** This is a reason for a design, and no proof: a pool could NACK what is not yet on disk. Promise 2 is kept. The loss is open as [L845](bugs/L845-blackout-loses-the-last-blocks.md).
+**Verdict: fails.** This is a reason for a design, and no proof: a pool could NACK what is not yet on disk. Promise 2 is kept. The loss was [L845](bugs/L845-blackout-loses-the-last-blocks.md), which [`pool.ack_after: disk`](ack-after-disk.md) mends.
 
 ## An upper node that has never started
 

@@ -78,6 +78,7 @@ FAULTS: list[tuple[str, Series]] = [
     ),
     ("UpperLayersBehind", {"refused_memory_total": 100, "held_bytes": 250e6}),
     ("UpperLayersBehind", {"refused_memory_total": 100, "held_bytes": 8e5, "held_limit_bytes": 1 << 20}),
+    ("DiskSick", {"disk_sick": 1}),
     ("SpoolBehind", {"spool_overdue_seconds_total": 1}),
     ("SpoolTrouble", {"spool_errors_total": 1}),
     ("SettingsDisagree", {"mismatched_datagrams_total": 100}),
