@@ -1,4 +1,4 @@
-"""A pool that finds nothing on any disk may have lost them all, so only `ranpool pool init` makes it a new one."""
+"""A pool that finds nothing on any disk may have lost them all, so only `ranpool pool init` creates one."""
 
 import shutil
 
