@@ -68,6 +68,18 @@ TEST(AckAfterDisk, ASlowOrFailingDiskGivesRefusalsAndNeitherAnAckNorAMiss) {
   }
 }
 
+TEST(AckAfterDisk, ADiskWithTooLittleBandwidthIsOfferedLessAndEverySiteGetsSome) {
+  Simulator simulator(on_disks(
+      "", {"sites=6", "pool.cores_per_server=4", "disk.sync_us=100", "disk.mb_per_s=50", "duration_s=0.5"}));
+  expect_all_delivered(simulator.check());
+  const int acked = count_ends(simulator, End::kAcked, millis(50), millis(500));
+  EXPECT_LE(1000 * count_ends(simulator, End::kMissed, millis(50), millis(500)), acked);
+  for (int site = 0; site < 6; ++site) {
+    EXPECT_GT(simulator.counter(NodeId::site(site), Counter::refused_for_disk), 0) << site;
+    EXPECT_GT(simulator.counter(NodeId::site(site), Counter::acked), acked / 50) << site;
+  }
+}
+
 TEST(AckAfterDisk, ALongerDeadlineAdmitsASlowerDisk) {
   const Report report = Simulator(on_disks("", {"disk.sync_us=1000", "harq.deadline_us=6000"})).check();
   expect_all_delivered(report);
