@@ -43,4 +43,18 @@ A draining node waits for every site that answers it, and not only for those tha
 
 A site is absent after a second of silence. With the 250 ms of an answer, the stall of 400 ms that was reported would have passed for an absence. A longer stall still does, and the site is then served only if the drained node still runs.
 
-## Cost
+## What it gains and costs
+
+All figures are simulated, on seeds 1 and 2 of each case.
+
+| Case | 0.7.1 | With the rule |
+| --- | --- | --- |
+| A rolling restart that the upper node does not learn of: PRBs refused | 84% and 89% | 0 and 0 |
+| The draining upper node stalls for 60 ms: the site's blank slots | 60% and 60% | 19% and 19% |
+| The site stalls for 400 ms in that drain: its blank slots | 75% and 75% | 20% and 20% |
+| `scenarios/rolling-restart.yaml`: refused, missed and blank | 0 | 0 |
+| The same: datagrams | 660,714 and 665,358 | 661,130 and 665,753 |
+
+The blank slots that remain are the site's own stall, and about 0.45 s until it counts as neglected. A drain of one lightly loaded server took at most 20 ms, against 16 ms, on one seed and in steps of 2 ms.
+
+With the rule alone, none of 2,900 `ledger` schedules failed, and none of 1,200 of the kinds `faults`, `disasters` and `stale`. The models in `tests/model` leave out drained and added servers, so they say nothing of it.

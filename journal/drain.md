@@ -18,6 +18,8 @@ two copies allow, 40 times.
 
 Peers needed no new state. A server that is handing over says that it hears nobody, which already keeps copies and link reports away.
 
+A drain now also waits for [each running site to confirm it](confirmed-changes.md).
+
 **Wrong guess: a new life has nothing to hand over.** The first version let a server that restarted under a drain order stay silent. The
 search broke it in 3 of 1,500 schedules: in a pool of two, that empty server was the only place for its partner's repair, and the
 partner's crash 30 ms later lost acknowledged blocks. A new life now takes every step again. With the wait for other holders switched off

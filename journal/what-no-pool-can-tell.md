@@ -74,7 +74,7 @@ This one pages, so only the loss needs a reason. An ACK is due 2 ms after its sl
 
 In history A it would share the others' storage. In B it has its own. The others see the same, and a takeover in B gives its sites' blocks to the wrong application.
 
-**Verdict: holds only for today's settings.** Waiting is the right answer to that doubt. But a setting could say that all upper nodes share their storage. This is open as [H852](bugs/H852-sites-that-no-node-takes-over.md), whose slow application has no proof and no test.
+**Verdict: holds only for today's settings.** Waiting is the right answer to that doubt. So `pool.shared_storage` now says that all upper nodes share their storage. That mended [H852](bugs/H852-sites-that-no-node-takes-over.md), whose slow application has no proof and no test.
 
 ## An upgrade from 0.7.0 with no clean stop
 

@@ -52,8 +52,9 @@ Deployment parse_past_deployment(const std::string& yaml, const std::filesystem:
 std::string deployment_yaml(const Deployment& deployment) {
   form::Entries entries;
   deployment_keys(deployment, form::writer(entries));
-  // Stored configurations are compared as text, and those of 0.7.1 lack this key.
+  // Stored configurations are compared as text, and those of 0.7.1 lack these keys.
   std::erase(entries, form::Entries::value_type("pool.ack_after", "memory"));
+  std::erase(entries, form::Entries::value_type("pool.shared_storage", "false"));
   return form::to_yaml(entries);
 }
 

@@ -41,6 +41,7 @@ void pool_keys(D& s, const Key& key) {
   key("pool.domains", pool.domains, Or<Whole>{"hosts", {2, 2000}});
   key("pool.uppers", pool.uppers, Or<Whole>{"auto", {1, protocol::Settings::kMaxUppers}});
   key("pool.dus", pool.dus, Flag{});
+  key("pool.shared_storage", pool.shared_storage, Flag{});
   key("pool.policy", pool.policy, Choice{"pooled", "dedicated", "fifo"});
   key("pool.port_gbps", pool.port_gbps, kGbps);
   key("pool.silence_us", pool.silence, Number{10, 1'000'000, kMicros});

@@ -131,7 +131,8 @@ auto terms_of(const Settings& s, std::uint32_t version) {
       Term{"downlink.advance_us", s.downlink_advance / micros(1), 4000, 1, {}, 50},
       Term{"count of changes by `pool apply --stopped`", s.stops, 1000},
       Term{"pool.dus", s.dus ? 1 : 0, 1, 1, {"false", "true"}},
-      Term{"pool.ack_after", static_cast<int>(s.ack_after), 1, 1, {"memory", "disk"}}};
+      Term{"pool.ack_after", static_cast<int>(s.ack_after), 1, 1, {"memory", "disk"}},
+      Term{"pool.shared_storage", s.shared_storage ? 1 : 0, 1, 1, {"false", "true"}}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

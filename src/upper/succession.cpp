@@ -90,19 +90,6 @@ int Succession::holder_of(int site) const {
   return holder.term != 0 ? holder.upper : context_.settings.upper_of_site(site);
 }
 
-// A node that shares nothing takes its turns with no term, and none of its sites is taken from it.
-bool Succession::shares_storage(int upper) const {
-  if (attendance_.shares_storage(upper)) return true;
-  bool has_lost_one = false;
-  for (int site = 0; site < std::ssize(sites_); ++site) {
-    const node::Turn& turn = sites_[site].stored;
-    if (context_.settings.upper_of_site(site) != upper || turn.number == 0) continue;
-    if (turn.holder.term == 0) return false;
-    has_lost_one = true;
-  }
-  return has_lost_one;
-}
-
 bool Succession::is_offered(int site) const {
   return is_given_up(sites_[site].stored.holder) || duties_[holder_of(site)]->is_leaving();
 }
@@ -168,7 +155,8 @@ bool Succession::wants(int site) const {
   // The servers remember a term that the store has lost, and a holder that runs enters itself again.
   if (its.stored.holder.term == 0 && !(is_gone && its.highest != 0)) {
     // Its node shares no storage, or has yet to say. Then it takes the operator's word.
-    const bool is_shared = is_gone && shares_storage(holder);
+    const bool is_shared =
+        is_gone && (context_.settings.shared_storage || attendance_.shares_storage(holder));
     if (its.stored.number != 0 || (!is_shared && !is_offered(site) && its.home == holder)) return false;
   }
   if (may_be_served_apart(site) && boots_.now() - its.deserted_at > 3 * kBetweenQuestions) return false;

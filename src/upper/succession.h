@@ -71,8 +71,6 @@ class Succession {
   Refusal::Words words_on(const Site& its) const {
     return {its.stored.adoption.id, boots_.members().version};
   }
-  /// Whether that node is known to.
-  bool shares_storage(int upper) const;
   bool is_offered(int site) const;
   bool answers_since_offer(const Site& its) const {
     return its.reach.is_open_since(boots_.now() - its.offered_for + 1, boots_.now());

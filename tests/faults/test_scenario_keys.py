@@ -67,6 +67,7 @@ CHANGES: dict[str, tuple[str, ...]] = {
     "pool.domains": ("2",),
     "pool.uppers": ("1",),
     "pool.dus": ("true", "pool.uppers=3"),
+    "pool.shared_storage": ("true", "simulation.shared_storage=false"),
     "pool.policy": ("dedicated", BUSY),
     "pool.placement": ("even", "sites=6"),
     "pool.silence_us": ("900", CRASH),
@@ -165,7 +166,9 @@ class ScenarioKeys(FaultTest):
         }
         self.assertEqual([key for key in CHANGES if after[key] == before[CHANGES[key][1:]]], [], "no effect")
         # A simulation has no keys, so all that `pool.dus` does there is to forbid the shared storage.
-        self.assertEqual({key for key in CHANGES if after[key] is None}, to_be_refused | {"pool.dus"})
+        # All of its nodes start, so all that `pool.shared_storage` does there is to demand it.
+        refused = {key for key in CHANGES if after[key] is None}
+        self.assertEqual(refused, to_be_refused | {"pool.dus", "pool.shared_storage"})
 
     def test_each_key_under_the_real_phy(self) -> None:
         self.change_each_key("simulation.phy=real", TUNING)

@@ -71,7 +71,7 @@ class Heirs : public testing::Test {
     return settings;
   }
 
-  Heirs() {
+  explicit Heirs(const protocol::Settings& settings = pool()) : stage(settings) {
     stage.logging = false;
     stage.start_servers();
     for (int upper = 0; upper < kUppers; ++upper) {
@@ -100,7 +100,7 @@ class Heirs : public testing::Test {
 
   Storage storage;
   std::deque<SharingApplication> applications;
-  fake::Stage stage{pool()};
+  fake::Stage stage;
 };
 
 /// Upper-0 drains just after the others have lost their paths to site-0.
@@ -324,7 +324,18 @@ TEST_F(Heirs, ANodeThatAloneMissesMostServersLosesItsSitesOnce) {
   EXPECT_THAT(after(millis(1500), Counter::sites_taken_over), ElementsAre(0, 1, 1));
 }
 
-TEST_F(Heirs, ANewSiteOfALongDeadNodeIsTakenByNodesThatNeverSawIt) {
+class DeclaredHeirs : public Heirs {
+ protected:
+  static protocol::Settings declared() {
+    protocol::Settings settings = pool();
+    settings.shared_storage = true;
+    return settings;
+  }
+
+  DeclaredHeirs() : Heirs(declared()) {}
+};
+
+TEST_F(DeclaredHeirs, ANewSiteOfALongDeadNodeIsTakenByNodesThatNeverSawIt) {
   kill(0);
   EXPECT_THAT(after(millis(100)), ElementsAre(0, 2, 2));
   for (const int upper : {1, 2}) kill(upper);

@@ -42,6 +42,7 @@ std::map<std::string, Change> changes() {
       {"pool.domains", {"4"}},
       {"pool.uppers", {"2"}},
       {"pool.dus", {"true"}},
+      {"pool.shared_storage", {"true"}},
       {"pool.policy", {"fifo"}},
       {"pool.port_gbps", {"200"}},
       {"pool.silence_us", {"300"}},
