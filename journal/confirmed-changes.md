@@ -33,7 +33,7 @@ A server asks each site's upper node whether the site holds a roll that has it. 
 
 **Wrong guess: 50 ms of patience for a dead upper node is harmless.** `Drain.TwoOthersHoldEveryBlockAtTheMomentOfLeaving` then no longer saw its planted bug, since repair made the copies meanwhile. So the wait would have hidden a broken handover from the tests. The server now asks from the start of its drain, and does not wait for a node that has been silent for 25 ms by its end.
 
-**What was given up.** A faulty site that sends plans and never moves now holds a drain up for good. Before, it was dropped after half a second, and so was the healthy site of H2901, since a server cannot tell the two apart. The operator gets the name, and can stop or remove that site.
+**What was given up.** A faulty site that sends plans and never moves now holds a drain up until the operator acts ([H560](bugs/H560-a-site-holds-up-a-drain.md)). Before, it was dropped after half a second, and so was the healthy site of H2901, since a server cannot tell the two apart. The operator gets the name, and can stop or remove that site.
 
 ## Upper nodes
 

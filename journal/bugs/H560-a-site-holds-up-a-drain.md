@@ -8,8 +8,8 @@
 
 **Cause.** Each plan set the drain back, without bound.
 
-**Fix.** After 500 ms in which two other failure domains could have served, the server names the sites that have stayed, and takes no more of their work. It takes it again if those servers go.
+**Fix.** The server's log, its `/readyz` and `drain --wait` name the site. Once the operator has removed that site, a draining server takes no more of its plans, and the drain ends.
 
-**Test.** `server.SmallPool.ASiteThatWillNotMoveHoldsUpADrainOnlyWhileItHasNowhereToGo`.
+The first fix dropped such a site after 500 ms, with no word from the operator. That also dropped healthy sites that had nowhere to go ([H2901](H2901-rolling-restart-unknown-to-the-upper-node.md)).
 
-**Cost.** A site that can reach only the drained server and one other loses its uplink, where the drain used to hang.
+**Test.** `server.SmallPool.ASiteThatWillNotMoveIsNamedAndHoldsUpADrainUntilItIsRemoved`.

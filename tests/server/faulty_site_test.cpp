@@ -35,7 +35,7 @@ TEST_F(UngrantedSamples, AreNotDecodedByTheServerThatRefusedThem) { EXPECT_EQ(de
 
 TEST_F(UngrantedSamples, AreNotCoveredForAPartnerThatWasLongDead) { EXPECT_EQ(decoded_by(kStandby), 0); }
 
-TEST_F(SmallPool, ASiteThatWillNotMoveHoldsUpADrainAndIsNamed) {
+TEST_F(SmallPool, ASiteThatWillNotMoveIsNamedAndHoldsUpADrainUntilItIsRemoved) {
   stage.logging = false;
   stage.run_for(millis(20));
   stage.passes = [](const fake::Packet& /*packet*/, NodeId to) { return to != kSite; };
@@ -54,7 +54,8 @@ TEST_F(SmallPool, ASiteThatWillNotMoveHoldsUpADrainAndIsNamed) {
   EXPECT_FALSE(duty.has_left());
   EXPECT_EQ(stage.counter(kOwner, Counter::awaited_site), 1);
   EXPECT_THAT(stage.host(kOwner).logged, testing::Contains(testing::HasSubstr("waits for site-0 to move")));
-  stage.run_for(millis(100));
+  stage.host(kOwner).known_map().learn({1, {{kSite, {true, 1}}}});
+  plan_on();
   EXPECT_TRUE(duty.has_left());
 }
 

@@ -95,6 +95,8 @@ void Drain::advance() {
     if (step_ != Step::kServing) enter(Step::kServing);
     return;
   }
+  if (const node::KnownMap& known = context_.host.known_map(); known.version() != members_.version)
+    members_ = known.members();
   // A site that has lost its other servers may come back. The host then cannot leave, and its other shards'
   // sites may need it too.
   if (step_ == Step::kLeft ? peers_.host().rejoin(context_.shard) : was_named() || step_ == Step::kServing)

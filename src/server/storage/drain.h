@@ -27,6 +27,10 @@ class Drain {
   void tick();
   /// The server holds nothing that matters, and speaks only to the upper nodes, of what it holds.
   bool has_left() const { return step_ == Step::kLeft; }
+  /// The operator has removed the site, so its plans are not to hold the drain up.
+  bool shuns(NodeId site) const {
+    return step_ != Step::kServing && members_.of(site).is_out && members_.of(site).since > 0;
+  }
 
   void on_question(NodeId from, const protocol::Question& question);
   void on_answer(NodeId from, const protocol::Answer& answer) { handover_.on_answer(from, answer); }
@@ -59,6 +63,7 @@ class Drain {
   RollWatch rolls_;
   std::span<SiteWait> waits_;
   node::AwaitedSite awaited_{context_.self, context_.host};
+  node::Members members_;  ///< while it drains
   Step step_ = Step::kServing;
   /// Counted in turns and not by the clock, so that this server's own stall does not pass for quiet.
   node::Duty::Order order_ = 0;
