@@ -61,7 +61,9 @@ class ReleasedPools(FaultTest):
         start(pool)
         pool.expect_service()
         pool.quiet()
-        pool.expect("the spools are confirmed", lambda: not any(s.metric("held_blocks") for s in pool.servers))
+        pool.expect(
+            "the spools are confirmed", lambda: not any(s.metric("held_blocks") for s in pool.servers)
+        )
         # The judge allows a repeat only with its flag.
         forgotten = pool.judge(may_be_late=True).recovered
         self.assertIn(0, {generation_of(call.seq) for call in forgotten})
