@@ -1,6 +1,7 @@
 #include "ru/failing_carriers.h"
 
 #include <algorithm>
+#include <boost/range/algorithm_ext/erase.hpp>
 
 namespace ranpool::ru {
 
@@ -8,7 +9,7 @@ bool FailingCarriers::Carrier::add_silence(const phy::Pusch& pusch) {
   const auto is_over = [&](const Silence& earlier) {
     return earlier.rnti == pusch.pdu.rnti || pusch.slot - earlier.slot > kTogether / kSlotTime;
   };
-  silences.erase(std::ranges::remove_if(silences, is_over).begin(), silences.end());
+  boost::remove_erase_if(silences, is_over);
   if (silences.size() == kCrowd) silences.erase(silences.begin());
   silences.push_back({pusch.pdu.rnti, pusch.slot});
   return silences.size() == kCrowd;
