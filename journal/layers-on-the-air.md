@@ -48,7 +48,7 @@ The widths above were measured on channels whose layers are drawn apart. In line
 | The radio unit rotates its antennas to the strongest direction, so that the weak stream gets its own exponent | no more bytes, but it helps only where that direction holds across the band, and no standard unit does it |
 | **At least 9 bits for several layers** | chosen. It is what an O-RU sends, and it needs no knowledge of the channel |
 
-Only the last was built. Simulated, on one seed each:
+Only the last was built. The link model's 150 rows for layers were then measured again, with 8,000 blocks a point, since the old ones foretold 10% errors where one case now has 6.8%. Simulated before that, on one seed each:
 
 | scenario | uplink Gbit/s before | after | first tries failed before | after |
 | --- | --- | --- | --- | --- |

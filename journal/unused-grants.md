@@ -33,4 +33,4 @@ In the samples, a deaf antenna and an unused grant are the same. Only who was gr
 
 The gauge then stays until a block passes, since a deaf cell soon has no devices left. Silence sets it only 30 s after the last passed block, or a group of devices that skip most grants would hold it up. An unused grant takes one from the count of failures, and the alert needs most failures to be of used grants. Otherwise the one in 200 that noise passes for a device would add up through a night.
 
-**Limits.** An antenna that goes deaf while its cell has under four devices raises no page. Four devices that leave an otherwise empty cell together, while they have grants, raise one. The numbers 4, 1 s and 30 s are by judgement, and no real cell's trace was at hand.
+**Limits.** A strong device with another DM-RS still gets a timing offset: all of 10 grants of 3 PRBs at 15 dB did. An antenna that goes deaf while its cell has under four devices raises no page. Four devices that leave an otherwise empty cell together, while they have grants, raise one. The numbers 4, 1 s and 30 s are by judgement, and no real cell's trace was at hand.
