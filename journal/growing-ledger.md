@@ -24,6 +24,9 @@ With no bound, an entry for each place and reboot is 256 kB a reboot at 4,096 pl
 
 The joined end also covers the skipped generations. Nobody had those, unless the ledger has gone back. So nothing is joined across them while it is behind, or over any user that the node has heard of. A copy of such a user that turns up only after the `accept` and another reboot comes as `recovered`, with no gap before it.
 
+**A wrong guess** was that this covered crashes too. A run of the same script with 70 crashes and reboots ended with 299,067 entries. If a site keeps its memory and its MAC forgets its users, they are not orphans: each leaves, with a span that lists the new run's copies of it. Five such crashes took 23,225 entries, and five reboots 9,247.
+Such a user's span is now `kIdle`, and the place's next end folds it into the one before. To end it as an orphan at once would have let a copy with no ACK, still on its way, come in doubt. Now that takes an old spool and a further restart.
+
 ## The search
 
 Spans were a list that each block walked. They overlap, since one that lists unacknowledged copies lies over its user's others. So `SpanList` sorts them by their first numbers, and keeps the furthest end so far beside each, which rises and can be bisected. The search gallops from the end, where the busy span is.

@@ -12,11 +12,17 @@ using protocol::PlantedBug;
 
 namespace {
 
-/// The last that is no vacancy, if it is an end.
-const SpanList::Item* end_before_vacancies(std::span<const SpanList::Item> items) {
+/// The last that is no vacancy, if it is of that kind.
+const SpanList::Item* last_if(Kind kind, std::span<const SpanList::Item> items) {
   const auto last = std::find_if(items.rbegin(), items.rend(),
                                  [](const SpanList::Item& item) { return item.line.kind != Kind::kVacant; });
-  return last != items.rend() && last->line.kind == Kind::kEnd ? &*last : nullptr;
+  return last != items.rend() && last->line.kind == kind ? &*last : nullptr;
+}
+
+/// For one that an end covers. The application keeps it as it was, until its key is used again.
+void make_spare(SpanList& ranges, const SpanList::Item& item) {
+  const Span& span = item.line;
+  ranges.replace(item, {.kind = Kind::kVacant, .user = span.user, .first = span.first, .next = span.first});
 }
 
 }  // namespace
@@ -81,7 +87,14 @@ Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<con
         fmt::format("site-{}'s ledger is of another pool or run, whose epoch_ns is {} and not {}", site,
                     head_.epoch, context.settings.epoch));
   }
-  for (SpansOfPlace& its : places_) its.ranges.sort();
+  for (SpansOfPlace& its : places_) {
+    its.ranges.sort();
+    Seq ended = 0;
+    for (const SpanList::Item& item : its.ranges.items()) {
+      if (item.line.kind == Kind::kEnd) ended = item.line.next;
+      if (item.line.kind == Kind::kIdle && item.line.next <= ended) make_spare(its.ranges, item);
+    }
+  }
   count_entries();
 }
 
@@ -325,22 +338,41 @@ const SpanList::Item* Ledger::continued_by(const Span& span) const {
 // A rebooted site's places all get one generation, so most skip some. Nobody had those, unless the ledger is
 // behind. Below the base, Places lists each user that it learns of.
 const SpanList::Item* Ledger::end_before(const Span& span) const {
-  if (span.kind != Kind::kEnd || count_of(span.first) > 0 || generation_of(span.first) >= head_.base ||
-      head_.behind != Head::Behind::kNo)
-    return nullptr;
+  if (span.kind != Kind::kEnd || count_of(span.first) > 0) return nullptr;
   const SpansOfPlace& its = place(span.user);
   const auto below = its.ranges.below(span.first);
-  const SpanList::Item* end = end_before_vacancies(below);
+  const SpanList::Item* end = last_if(Kind::kEnd, below);
   if (end == nullptr || below.back().line.first >= end->line.next) return nullptr;
+  if (end->line.next < span.first &&
+      (generation_of(span.first) > head_.base || head_.behind != Head::Behind::kNo))
+    return nullptr;
   const auto digest = its.digests.lower_bound(end->line.next);
   return digest == its.digests.end() || digest->first >= span.first ? end : nullptr;
 }
 
+// A MAC that forgets its users in a crash makes each leave. At worst, a copy with no ACK then comes in doubt.
+void Ledger::fold_idle_before(const Span& span) {
+  SpanList& ranges = place(span.user).ranges;
+  const SpanList::Item* idle = last_if(Kind::kIdle, ranges.below(span.first));
+  if (idle == nullptr || idle->line.run == span.run) return;
+  Span end{.kind = Kind::kEnd, .user = span.user, .first = idle->line.first, .next = idle->line.next};
+  const SpanList::Item* joined = end_before(end);
+  if (joined != nullptr) {
+    make_spare(ranges, *idle);
+    end.first = joined->line.first;
+  } else {
+    joined = idle;
+  }
+  ranges.replace(*joined, end);
+  write(joined->key, end);
+}
+
 // The end of an idle user leaves its vacancy behind, which says nothing any more.
 Ledger::Key Ledger::take_key_of(SpanList& ranges) {
-  const SpanList::Item* end = end_before_vacancies(ranges.items());
-  if (end == nullptr || end == &ranges.items().back() || end[1].line.first >= end->line.next)
-    return take_key();
+  std::span<const SpanList::Item> items = ranges.items();
+  if (const SpanList::Item* idle = last_if(Kind::kIdle, items)) items = {items.data(), idle};
+  const SpanList::Item* end = last_if(Kind::kEnd, items);
+  if (end == nullptr || end == &items.back() || end[1].line.first >= end->line.next) return take_key();
   const Key key = end[1].key;
   ranges.erase(end[1]);
   synced_[key] = {calls_.last() + 1, 0};
@@ -350,6 +382,7 @@ Ledger::Key Ledger::take_key_of(SpanList& ranges) {
 Entry Ledger::add(const Span& span) {
   SpansOfPlace& its = place(span.user);
   Keyed<Span> kept{span};
+  if (span.kind == Kind::kIdle || span.kind == Kind::kEnd) fold_idle_before(span);
   const SpanList::Item* last = end_before(span);
   if (last == nullptr) last = continued_by(span);
   if (last != nullptr) {

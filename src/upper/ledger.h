@@ -182,6 +182,8 @@ class Ledger {
   const SpanList::Item* continued_by(const Span& span) const;
   /// The same for the end of a user that sent nothing: the end before it, if no other user lies between.
   const SpanList::Item* end_before(const Span& span) const;
+  /// Makes a mere end of the Span::Kind::kIdle before that span, if it is an earlier run's.
+  void fold_idle_before(const Span& span);
   /// For a new one of that place's ranges.
   Key take_key_of(SpanList& ranges);
   void write(Key key, const Line& line);

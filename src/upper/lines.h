@@ -76,6 +76,7 @@ struct Span {
     kFloor,     ///< up to 0.7.1, copies below `next` may have been forgotten. It lists run 0's below `first`
     kForgone,   ///< a server has freed that copy, which the ledger lacks and has paged for. It lists nothing
     kUnacked,   ///< lists the run's copies beyond its last mark, of a user that others may have served on
+    kIdle,  ///< as kVoid, of an earlier run's user that left without a block. The next such end replaces it
   };
   Kind kind = Kind::kTaken;
   UserId user = 0;
@@ -94,7 +95,8 @@ struct Span {
   bool is_run_of_copies() const { return kind == Kind::kTaken || kind == Kind::kVoid; }
   bool has_digest() const { return kind == Kind::kDigest || kind == Kind::kLate; }
   bool lists(RunId of, Seq seq) const {
-    return (is_run_of_copies() || has_digest() || kind == Kind::kUnacked) && run == of && has(seq);
+    return (is_run_of_copies() || has_digest() || kind == Kind::kUnacked || kind == Kind::kIdle) &&
+           run == of && has(seq);
   }
   bool is_gap() const { return kind == Kind::kGone || kind == Kind::kHole; }
   bool moves_cursor() const {

@@ -142,7 +142,8 @@ void Stream::advance() {
   if (!leave_ || has_ended() ||
       (cursor_ < leave_->second && !handing_.context().planted(PlantedBug::kEndAtOnce)))
     return;
-  end(span_to(Kind::kVoid, leave_->first, first_seq(generation_ + 1)), true);
+  const bool is_idle = count_of(cursor_) == 0 && origin_ != leave_->first && waiting_.empty();
+  end(span_to(is_idle ? Kind::kIdle : Kind::kVoid, leave_->first, first_seq(generation_ + 1)), true);
 }
 
 void Stream::resume() {

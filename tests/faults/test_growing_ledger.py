@@ -70,3 +70,4 @@ class GrowingLedger(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge()
+        self.assertEqual(upper.metric("ledgers_half_full"), 0)

@@ -61,6 +61,28 @@ TEST_F(Growth, ARebootAddsNothingForAnIdlePlaceAndTwoEntriesForABusyOne) {
             stage.application.ledgers[1].size() + stage.application.ledgers[3].size());
 }
 
+TEST_F(Growth, NorDoesACrashInWhichTheMacForgetsItsUsers) {
+  for (int count = 1; count <= 40; ++count) {
+    if (count > 10 && count % 3 == 0) {
+      serve_and_reboot();
+      continue;
+    }
+    const RunId attached_in = run;
+    const Seq first = first_seq(present(kIdle));
+    idle_users.push_back(present(kIdle));
+    if (count % 4 == 0) restart_upper();
+    begin(run + 1, Phase::kWaiting);
+    origin = {run};
+    pass(millis(20));
+    say(protocol::Leave{{{kIdle, first}, attached_in, first}});
+    pass(millis(4));
+    release({run, kIdle, first}, fake::block_of(kIdle, first));
+  }
+  EXPECT_EQ(ended(kIdle), idle_users);
+  EXPECT_THAT(stage.application.late, IsEmpty()) << "the run had no ACK for those";
+  EXPECT_LE(spans_of(kIdle), 3);
+}
+
 TEST_F(Growth, AnIdleUserEndsOnceThoughItsNodeRestartsAndItsSiteRebootsAgainMeanwhile) {
   for (int count = 0; count < 6; ++count) {
     serve();
