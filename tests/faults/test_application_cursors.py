@@ -63,8 +63,12 @@ class ApplicationCursors(FaultTest):
         heal()
         pool.upper.turn(sync_slots=4)
         pool.site.turn(load=0.3)
-        pool.start(pool.site, *others)
-        pool.start_adopting()
+        # With no turn in the store, only the holders know that the site is not new.
+        assert pool.etcd
+        pool.etcd.restore(None)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.start()
+        pool.command("init", "--wait", int(pool.patience_s))
         pool.allow_service(1.2)
         pool.resume(*holders)
         pool.expect_service()

@@ -187,6 +187,7 @@ class GatheredVerdicts(FaultTest):
         before = {file: edit(file, "^  users: 4$", f"  users: {users}") for file in files}
         pool.start(upper)
         pool.until("it runs", upper.metrics)
+        pool.command("init", "--wait", int(pool.patience_s))
         pool.allow(0.02)
         pool.stop(upper)
         for file, text in before.items():

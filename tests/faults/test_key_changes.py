@@ -4,6 +4,7 @@ import http.server
 import shutil
 import socketserver
 import threading
+from functools import partial
 
 from harness import FaultTest, Node, Pool, now, ranpool
 from harness.growth import apply, expect_all_served, join, wanted
@@ -286,13 +287,18 @@ class KeyChanges(FaultTest):
         pool.expect("it hears nobody", lambda: stolen.get("/readyz")[0] == 503)
         records = [node.folder / "withdrawn-keys.txt" for node in office]
         pool.until("it is recorded", lambda: all("revoked" in record.read_text() for record in records))
+        heal = pool.cut_from_etcd(*office)
         for node in office:
             pool.power_off(node)
             file_of(node).write_text(old_master)
             pool.start(node)
+            pool.expect("it refuses the revoked key", partial(rejected, node))
+            if node is pool.upper:
+                pool.expect("it says so", lambda: "its key file is old" in pool.upper.log())
+                # It takes its turn only with the store.
+                heal()
             pool.expect_service(50, pool.site)
         self.expect_unheard(pool, stolen)
-        pool.expect("it says so", lambda: "its key file is old" in pool.upper.log())
 
     def return_after(self, steps: list[list[str]]) -> tuple[Pool, Node]:
         """A server is off through those commands, and starts with its old file. So does site-1."""

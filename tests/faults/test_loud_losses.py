@@ -121,6 +121,18 @@ class LoudLosses(FaultTest):
         pool.start_adopting()
         self.expect_alarms(pool)
 
+    def test_pool_is_created_anew_beside_servers_that_remember_its_blocks(self) -> None:
+        """No `adopt` raises the page here, so the node has to find the loss itself."""
+        pool = self.serving(Pool())
+        assert pool.etcd
+        pool.serve(200)
+        pool.destroy(pool.site, pool.upper)
+        pool.etcd.restore(None)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.start()
+        pool.command("init", "--wait", int(pool.patience_s))
+        self.expect_alarms(pool)
+
     def test_upper_node_in_a_new_folder_calls_no_delivered_block_lost(self) -> None:
         pool = self.serving(Pool())
         pool.serve(200)
