@@ -455,3 +455,49 @@ Each was judged by a model that had not written it, by reading.
 | The pools that tests start by hand, with smaller spools | As strict |
 | `operate.Guards.AStaleStateIsReplaced...` | As strict, together with `faults.start_with_wrong_sizes_keeps_the_last_copies`. The old one demanded O2600 |
 | The tests of hours with merged cells | Every refusal is kept. Three demands to accept an ambiguous table are gone, which were W2801 |
+
+## The changes since 0.7.1
+
+This is a second model's verdict. It wrote none of the changes, and read every test that differs from c7d5c6e6. It also searched the unchanged fault tests for ones that lost their subject when their pools got etcd. It played only the tests that it repaired.
+
+### Weaker, and made strict again
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| `faults.old_master_lets_no_revoked_key_back_in_without_a_store` | Its pool had got etcd, which told each node of the revocation | The nodes are cut from etcd, and each must refuse the key there |
+| `faults.site_is_not_taken_for_new_while_its_holders_are_silent` | The store kept the site's turn, so nothing could take the site for new | etcd is emptied too, and the operator gives `init` |
+| Three tests of `test_loud_losses.py` that destroy the upper node | They now adopt the empty ledger, which pages by itself | `faults.pool_is_created_anew_beside_servers_that_remember_its_blocks` makes the node find the loss |
+| `faults.run_is_checked_after_a_start_with_too_many_users`, and `too_few` | The start with the wrong size only waited for `init` | It gets that command |
+
+### Weaker
+
+| test | verdict |
+| --- | --- |
+| The search's fixed ranges of seeds | A tenth of those seeds now have `ack_after: disk` and a sound spool, where they had a bad one or none. A spool can hide the loss of a last copy. To play those ranges without that draw, and a further range with it, would restore them |
+| `LinkQueue.IsNotMadeByOneOfAPoolsTwoSitesWhosePortsAreLimited` | The faulty site's packets never enter the honest one's queue, so no flood is played. It shows only that false reports harm nobody who has a link of its own. The old demand, on a link with no limits, is given up with the assumption, although a probe might have met it |
+| The two tests of a machine that is paused with all its clocks | They no longer limit the old slots that the site hands over. That none airs follows from the test's own radio. They do hold the pool to right numbers, counted refusals and, in the first, a downlink that returns. Only the deleted round trip would restore the limit of one |
+| `faults.host_that_never_reached_the_store_returns_as_a_new_one` | It demands the opposite of the test that it replaces, which 0.7.1 passed. It is stricter about ACKs. [The argument](what-no-pool-can-tell.md#a-host-that-never-reached-the-store) shows that only one of two histories can have its answer |
+| `SmallPool.ASiteThatWillNotMoveIsNamed...` and `DeclaredHeirs.*` | Each gives up a demand for progress that rested on a timeout or a guess. They demand it after the operator's word |
+| `pool.allow`, which leaves out waits for a CPU | On a busy host it lasts up to five times as long. That is as strict where it gives a bug time to show. Four tests use it as a deadline: `site_that_crashes_just_after_a_drain_needs_no_store`, `spare_is_ready_only_once_it_serves_without_the_map`, `server_stops_while_its_history_does_not_sync` and one in `test_wrong_sizes.py`. Those are as strict only on a host with free CPUs |
+| `test_stale_map.py` | Its upper node is now cut from etcd, so it takes no turn while its map is stale. Before, it took them in a store of its own, which is now refused |
+| The harness's `accept` | It adds `--powered-off` nearly always, so few tests would show a needless refusal |
+
+### The rest
+
+| test | verdict |
+| --- | --- |
+| The stretched fault tests, `package.outside`, the slowed page and `DamagedAndMisrouted...` | As strict in air time, with the same loads, seeds and limits. Their patience in wall time is unchanged, and so shorter in air time |
+| `RuntimeTest.AServersLongTurnDoesNotLookLikeSilence` | As strict about its bug. The limit is still a fiftieth of the turn |
+| `test_own_word.py` | It demands a ticket where two marked tests demanded a page, as the argument allows. It adds that nothing is lost or paged in history A, and no ticket beside sound servers |
+| `Search.AnAcceptCoversNoLaterAckOfAReplacedPool` | As strict. It passes only if the `accept` is refused |
+| `test_first_start.py` and `all_disks_are_lost_together_with_the_store` | Stricter. A wiped pool may not serve at any age |
+| `blackout_of_every_host_loses_nothing` | As strict, with `ack_after: disk`. Its twin holds the default to a named loss |
+| `OwnMac.*`, `While/LeftOut.*` and the fault tests' MAC | Stricter. The deleted ones tested the guessing, and their situations are kept for a MAC that answers |
+| The tests of the ledger's bound, `GiveUp.*` and `BigSite.*` | Stricter. The one that went tested the deleted forgetting |
+| The four tests that read `earlier_blocks` | As strict. The marked one demanded a number that nobody can know |
+| The tests of keys, joined spares, drains and `both_holders_are_replaced_and_return...` | As strict or stricter. They wait for states in place of times, and two looser forms are gone |
+| `map_commands_are_given_on_different_hosts` | Stricter. Both commands must be refused |
+| `Backup.PagesOnceASilentServerAnswers...` | As strict. The old one rested on W463 |
+| `crash-in-a-wide-surge.yaml`, with another seed | As strict. It is marked, and must show T2, which its old seed no longer does |
+| The tests of sizing, `ru.Paused.*`, `ManyUsers.BlocksThatAreCut...`, `TurnsTest.*` and the moved ones | They follow mended answers, deleted mechanisms or changed interfaces |
+| The checkers | None has a new excuse. The search's judge has one fewer with `ack_after: disk`. The harness drops only a record that a SIGKILL has cut short |

@@ -48,6 +48,8 @@ State that is put back as files is [told apart](bugs/L406-old-state-serves-at-on
 
 **The claim now** is that B is outside the fault model. All three copies are destroyed, and the site says that its memory is whole when it is not, so it lies about its past. The pool says what is true in both: a ticket, that only the site's own word covers that span. [L842](bugs/L842-snapshot-of-a-sites-memory.md) has the other answers and the tests.
 
+**A second model's verdict: holds.** While the upper node is away, an ACK leaves a trace only on the site and its servers, so no node that is left can tell A from B. The ticket is built, and its tests play both histories. The assumption is wider than this pair, since it does not ask that servers be lost too. By reading, it has to be: only the site knows whether an ACK came in time, so a site that was put back can give up a block that it had acknowledged, and sound servers then free it. That case raises no ticket. Nor does a skip of under 100 ms, and a crash of the upper node within 250 ms can lose one.
+
 ## An end whose ledger was given up
 
 The pool goes on from a backup, or from an empty ledger. In history A the ledger that was given up had ended a user, and its site had not yet been told. In B it had not ended that user. The new ledger and the site are the same in both, and in B the user rightly goes on. So it does in A. If the operator later adopts the first ledger again, that gets blocks after its end, and `RanpoolLedgerBehind` pages.
@@ -110,7 +112,7 @@ The same holds for an upper node's call of a `Receiver`, with a successor that t
 
 The argument covers one call. A round trip before each call can stop those after it, and [0.7.1 did that](paused-machines.md) for a site. But one old slot breaks promise 4 as eight do. Only what is called can make the count zero, and whatever stops the one stops the rest. So the radio refuses by its own clock, and a `Receiver` fences by number ([W846](bugs/W846-paused-machine-airs-several-slots.md)).
 
-**Verdict:** not yet checked by a second model.
+**A second model's verdict: holds.** Every program has a last read before the call, and the pause can follow it. The contract is built: `transmit` returns a refusal, which the site counts and reports as blank. The pool cannot check that a radio keeps it. The assumption is needed only on a machine that can be paused with all its clocks, and for a `Receiver` only where another upper node can take its site. To delete the round trip was a choice that the argument does not force, and a radio with no clock of its own is worse off for it.
 
 ## A faulty site on a shared link
 
@@ -120,4 +122,20 @@ Every node has received the same in both when the grant is sent, so the block is
 
 So no program keeps promise 5 beside a site that breaks the protocol on a link that does not police it. A site that only lies about its round trips does less than this one can. The argument does not say that this one lie cannot be found out: a server that varies its grants might find it. It says that doing so would give no guarantee ([S567](bugs/S567-one-site-hides-a-queue.md)).
 
-**Verdict:** not yet checked by a second model.
+**A second model's verdict: holds.** The grant leaves before the flood begins, and only the switch can stop packets that no node sent by the protocol. The argument needs only that the network keep each site's share of a link from the others. Ports that together fit the link are one way, and a fair queue for each port is another, which keeps the gain from sharing. The manual tells the operator, and no command or alert does. No test plays a flood, as [the replaced tests](replaced-tests.md#the-changes-since-071) say.
+
+## A second model's verdicts on replaced hosts
+
+### An old majority
+
+**The argument of [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md) holds for a side that has every server,** whose history A is an outage of the store alone. The new nodes cannot tell B from C either, so only the operator can clear the page. For fewer servers it rests on the choice to outlast the store and a server together. With shared storage it is a choice too, since the storage can show that another node has the claim, and 0.7.1 asked it.
+
+**It does not excuse a refusal that lapses.** The first refusal of `accept` counted the servers that the new node knew at that moment. On real processes, two of three servers were cut off with the old upper node, and one spare was added, as it must be for the rest to serve. Two of four were then not most. A plain `accept` cleared the page, and the old side went on acknowledging. The new node can tell that history, since it knows that it added the spare. It can count by the servers that it had when the page began, or refuse whenever the unheard ones span two failure domains.
+
+A host that is replaced under the same folder id passes for a restart, so there the duty is the operator's with no refusal.
+
+### A host that never reached the store
+
+**The argument of [H2502](bugs/H2502-brief-host-retires-its-replacement.md) holds with another history B.** A third host that is installed only when the first returns can be told from it, by its uptime or by the lives in its folder, and 0.7.1 did that. Let the third host instead be started early and unplugged, and be given the address later. It is then bit for bit the first host, and it must take the place.
+
+No block is at risk in either. But a host that never served can still retire its replacement by getting the address for a moment, which is how [H1420](bugs/H1420-unentered-host-retires-its-replacement.md) showed. That server is then out until the operator starts one of the two from a new folder or gives the first the address for good.
