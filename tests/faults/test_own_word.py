@@ -1,7 +1,7 @@
 """Where only a site's own word covers slots that it skipped, the operator is told.
 
-No node can tell a site that paused or crashed from one that served on and was put back with its memory. So each
-such pair of histories gets the same answer: a ticket, and no page.
+No node can tell a site that paused or crashed from one that served on and was put back with its memory.
+So each such pair of histories gets the same answer: a ticket, and no page.
 """
 
 import mmap
