@@ -14,7 +14,7 @@ An ACK meant that two servers had the block in memory. A blackout of every host 
 - **The time for the disk** is what admission leaves after its target for decoding: 615 us at the default settings. A block waits for the write under way and for its own, so a write may usually take 307 us (`Timing::longest_sync`). That is the time which otherwise absorbs a crash.
 - **Refusals** (`spool/disk_watch.h`). A server refuses everything while its writes are usually longer than that, while one has taken so long that no block could be on time, and while its spool fails or is full. A standby refuses whole plans, as it does for its port, so servers tell each other nothing about disks. A server that refuses writes no blocks, so it probes with empty writes.
 - **A site leaves** a server that has lagged for 10 ms, or for a fifth of the time. The server clears `has_partner` in its Presence, which already meant that it cannot acknowledge. A new field would have cost every pool a byte.
-- **The checker.** The history records a hold only once it is synced. So the old rule, two holds before each ACK, now judges disks, with no new record. It finds the planted bug `ack_before_sync` with no fault at all. The search draws the setting in a tenth of its schedules but surges, and excuses no loss there unless a disk was put back, given up or never came back.
+- **The checker.** The history records a hold only once it is synced. So the old rule, two holds before each ACK, now judges disks, with no new record. It finds the planted bug `ack_before_sync` with no fault at all. `ranpool search --disk SHARE` draws the setting in that share of its schedules but surges. It first did so in a tenth of all, which took their bad or absent spools from seeds that CI had played. The search excuses no loss there unless a disk was put back, given up or never came back.
 
 ## What was tried
 

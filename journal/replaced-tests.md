@@ -473,7 +473,7 @@ This is a second model's verdict. It wrote none of the changes, and read every t
 
 | test | verdict |
 | --- | --- |
-| The search's fixed ranges of seeds | A tenth of those seeds now have `ack_after: disk` and a sound spool, where they had a bad one or none. A spool can hide the loss of a last copy. To play those ranges without that draw, and a further range with it, would restore them |
+| The search's fixed ranges of seeds | A tenth of those seeds now have `ack_after: disk` and a sound spool, where they had a bad one or none. A spool can hide the loss of a last copy. That has been put back: those ranges are played without the draw, and a further one with it |
 | `LinkQueue.IsNotMadeByOneOfAPoolsTwoSitesWhosePortsAreLimited` | The faulty site's packets never enter the honest one's queue, so no flood is played. It shows only that false reports harm nobody who has a link of its own. The old demand, on a link with no limits, is given up with the assumption, although a probe might have met it |
 | The two tests of a machine that is paused with all its clocks | They no longer limit the old slots that the site hands over. That none airs follows from the test's own radio. They do hold the pool to right numbers, counted refusals and, in the first, a downlink that returns. Only the deleted round trip would restore the limit of one |
 | `faults.host_that_never_reached_the_store_returns_as_a_new_one` | It demands the opposite of the test that it replaces, which 0.7.1 passed. It is stricter about ACKs. [The argument](what-no-pool-can-tell.md#a-host-that-never-reached-the-store) shows that only one of two histories can have its answer |

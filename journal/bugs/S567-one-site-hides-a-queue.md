@@ -16,7 +16,7 @@ A server's only site can hide or invent a queue only in its own grants. In a poo
 
 **The vote stays.** It gives no guarantee, so deleting it was tried. `IsNotHiddenByOneSiteThatDeniesIt` and `IsNotHiddenByOneOfAServersTwoSites` then failed: the server refused nothing behind a queue of 1 ms. Most pools have a link that is narrower than their ports together. There the vote is all that keeps one site's wrong reports from making its neighbours late. The simulated cases were not played without it.
 
-**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt` and `IsNotHiddenByOneOfAServersTwoSites`. `IsNotMadeByOneOfAPoolsTwoSitesWhosePortsAreLimited` has replaced a marked test, in which the honest one of two sites had 70 of 100 attempts missed beside a liar, on a link with no limits. Now the other site lies and floods, and each port has half of the link. The honest site then has 196 attempts passed, 204 refused and none missed (simulated).
+**Test.** `server.LinkQueue.IsNotHiddenByOneSiteThatDeniesIt` and `IsNotHiddenByOneOfAServersTwoSites`. `IsNotMadeByOneOfAPoolsTwoSitesWhosePortsAreLimited` has replaced a marked test, in which the honest one of two sites had 70 of 100 attempts missed beside a liar, on a link with no limits. Now the other site lies, and each port has half of the link, so none of that site's packets enter the honest one's queue. No flood is played. The honest site then has 196 attempts passed, 204 refused and none missed (simulated).
 
 A first form of that test kept the blocks of 100 PRBs, and 49 were missed. Such a block is too wide for half of the link, and a `fapi::Site` gets an error for it. So the same PRBs now go in four blocks.
 

@@ -151,6 +151,9 @@ void add_search(CLI::App& app, ExitStatus& status) {
                    "The share of schedules whose carriers differ in spacing, duplex, antennas and layers")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
+  command->add_option("--disk", options.disk_share, "The share of schedules with pool.ack_after: disk")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
   command->add_flag("--print", arguments->print, "Only print the first schedule, as a scenario file");
   command->footer(
       "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=no_third_copy "

@@ -118,7 +118,7 @@ bool crashes_overlap(const Played& played) {
 bool disks_keep_every_ack(const Played& played) {
   return played.scenario.settings.acks_after_disk() &&
          std::ranges::none_of(played.scenario.events, [](const Event& event) {
-           return event.force ||
+           return (event.force && event.change == Event::Change::kRemove) ||
                   (is_server_crash(event) && (event.state == Event::State::kOld || event.end == kNever));
          });
 }

@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::uint64_t kCarriersLabel = 0x6D69786564;
 constexpr std::uint64_t kDiskLabel = 0x6469736B;
-constexpr double kDiskShare = 0.1;
 
 Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   Dice dice(seed);
@@ -60,7 +59,7 @@ Scenario schedule(std::uint64_t seed, const Options& options) {
   };
   vary(kCarriersLabel, options.mixed_share, draw_carriers);
   // A surge is drawn without regard to what a disk can take.
-  if (family != Family::kSurges) vary(kDiskLabel, kDiskShare, draw_acks_after_disk);
+  if (family != Family::kSurges) vary(kDiskLabel, options.disk_share, draw_acks_after_disk);
   return parse_scenario(to_yaml(scenario), options.overrides);
 }
 

@@ -34,6 +34,9 @@ struct Options {
                                   Family::kLedger};  ///< seeds are dealt to them in turn
   bool power_cuts = false;                           ///< every schedule ends in one
   double mixed_share = 0.4;  ///< of schedules in which each carrier is drawn by itself
+  /// Of schedules but surges, in which ACKs wait for a sound disk. It is 0 since such a disk can hide the
+  /// loss of a last copy. Raise it to search `pool.ack_after: disk` (journal/ack-after-disk.md).
+  double disk_share = 0;
   /// Called on the schedule's own thread, before it is played.
   std::function<void(std::uint64_t seed)> on_begin;
 };
