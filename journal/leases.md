@@ -11,8 +11,8 @@
 
 **The rules.**
 
-- A shard serves a site for 900 ms after it last heard that site's upper node, or after it asked for a read of the store that has succeeded. It asks a silent upper node after 150 ms, and the store after 250 ms and as often again.
-- With shared storage, only [a renewal for that site](recorded-starts.md#renewals) counts as hearing its upper node.
+- A shard serves a site for 900 ms after its last [`Renewal`](recorded-starts.md#renewals) for that site, or after it asked for a read of the store that has succeeded. Renewals come every 100 ms. It asks the store after 250 ms without one, and as often again.
+- A store that has no turn for the site renews nothing.
 - A store that is behind the map that the server knows renews nothing.
 - While servers of two domains are silent, orphans end no sooner than 950 ms after the store has the withdrawal.
 - An `accept` first withdraws a silent run's warrant. While two domains are silent or replaced, the page stands for those 950 ms.
@@ -25,7 +25,7 @@
 - Each server reads the map and the turns four times a second while an upper node that has sites is silent.
 - A server that was paused for over 900 ms serves again only once it has heard from either.
 - An `accept` may take a second to clear its page. If the upper node restarts in that second, it has to be given again.
-- Each shard looks at its upper nodes once a slot. No time was measured.
+- The uplink also stops if the store and half of the servers are away together. [Recorded starts](recorded-starts.md#what-the-majority-costs) has the cases.
 
 ## The search
 

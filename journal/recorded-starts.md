@@ -21,6 +21,26 @@
 
 By reading, one gap is left. The roll can move while a site is cut from its upper node, and that site does not learn the new lives.
 
+## No guess from silence
+
+Up to 0.7.1 a server also took a new life after it had heard nobody for 100 ms. That guess was older than the rule above, and paged for servers that had only been cut off ([W2501](bugs/W2501-cut-off-servers-pass-for-restarted.md)). It is deleted. It had covered three cases, and each now has a rule that guesses nothing.
+
+| Case | Rule |
+| --- | --- |
+| A host serves by the word of an upper node that is later replaced, and the store never hears of its folder | A new folder serves only once the store has entered it. `NODE.folders` remembers that, so a restart needs no store |
+| Each host has a store of its own, so a start is recorded where no upper node looks | A store that has no turn enters no folder, and renews no lease of a site whose turn it lacks. The server logs the cause when an upper node permits it |
+| The store is restored from before a start | `ranpool pool advance` writes a start for each server that outranks any real one. Its life is a day beyond the pool's age, since the store may not know the present lives |
+
+The first rule also made the folders' starting times needless ([H2502](bugs/H2502-brief-host-retires-its-replacement.md)).
+
+| Option for separate stores | Verdict |
+| --- | --- |
+| Refuse a pool on several hosts that has no `etcd.yaml` | On paper. A node cannot see whether its folder is shared |
+| Refuse whenever the store has no turn | On paper. An emptied store would stop the uplink until the upper node has written again, and a pool of 0.7.1 would stop at its upgrade |
+| **Refuse only new folders** | Built. A folder that 0.7.1 entered in a store of its own serves on while its upper node runs, whose ledger records each start |
+
+**What it costs.** A replacement waits for the store, and so does each start from a folder that cannot keep an id. A first start waits for the first turn. After a restore of the store, an old host can pass for a witness until `advance` has been run.
+
 ## Renewals
 
 | Option | Verdict |
@@ -28,8 +48,33 @@ By reading, one gap is left. The roll can move while a site is cut from its uppe
 | A server that misses any upper node needs the store | On paper. The store and one upper node would stop every site |
 | The same, unless its upper node hears all servers | On paper. It misses a node that takes a site and is cut off before it tells a server |
 | An accepted page fires again when its servers are removed | On paper. The side can go on after that second `accept` too |
-| **The node confirms its claim, by the store or by its storage** | Built. Only a site whose blocks cannot be delivered anyway loses its uplink |
+| The node confirms its claim, by the store or by its storage | Built for 0.7.1, with shared storage only. Elsewhere any datagram of the upper node renewed a lease, so a replaced one kept two servers going for ever ([W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md)) |
+| **The node hears most servers, or has read the store within 400 ms** | Built, for any storage. It replaces both paths |
+
+Half is not most. The takeover breaks a tie by the first server, but here a tie would make the refusal of `accept` depend on which half is silent.
+
+The storage no longer fences leases. A node with most servers that is cut from both the store and its storage serves on, where 0.7.1 stopped it. Its page is then not accepted without `--powered-off`.
+
+**A wrong guess.** That renewals would change nothing else. They moved the moments at which an idle upper node counts as silent, and a holder then sent two blocks again that only waited for their sync. A holder now gives a silent node 5 ms more to answer first, and 1 ms was not enough.
+
+### What the majority costs
+
+The uplink stops within 1.1 s once the upper node hears at most half of the servers in service, and neither it nor the site's servers reach the store. It starts again with either. The table is by calculation, and `custody.LeasesOfFourServers` plays the row of four.
+
+| Servers, each a domain | Dead servers that stop the uplink | The same with the store away |
+| --- | --- | --- |
+| 2 | 1 | 1 |
+| 3 | 2 | 2 |
+| 4 | 3 | 2 |
+| 5 | 4 | 3 |
+| 8 | 7 | 4 |
+
+A pool of two or three servers loses nothing, since an ACK needs two domains anyway. No single fault stops a pool, unless one rack has both the store and half of the servers. A dead server that is removed no longer counts.
+
+An upper node sends each shard that has its sites ten more datagrams a second, and reads the store five times a second while it hears no more than half.
 
 ## The search
 
-These schedules are simulated. The eight seeds that were known to fail pass. On b4d3e051, none failed of 1,178 `ledger` schedules from seed 84000000 that replace at least two servers. Earlier failures came about once in 10,000 unselected schedules, so that is weak evidence.
+With the rules of today, none failed of 1,800 simulated `ledger` schedules from the seeds 610000000 and 610001000. They replaced 2,182 nodes. Earlier bugs here were rarer than that.
+
+The rest is of 0.7.1. These schedules are simulated. The eight seeds that were known to fail pass. On b4d3e051, none failed of 1,178 `ledger` schedules from seed 84000000 that replace at least two servers. Earlier failures came about once in 10,000 unselected schedules, so that is weak evidence.

@@ -24,11 +24,13 @@ If they are reconnected first, their blocks come as recovered, even after a sett
 
 ## A replaced pool that runs on
 
-In history A only the store is down. In B every node was cut from the store and replaced, the operator has accepted the page, and the old hosts run on together. They receive the same in both. A single fault must not stop the uplink, so they acknowledge in A for any length of time, and so they do in B.
+A site, its upper node and most of the servers are cut from the store and from every other node. In history A the store and the other servers are down. In B the operator has replaced the nodes of that side and has accepted the page, while the old hosts run on together. That side receives the same in both. The uplink must outlast any outage of the store, so it acknowledges in A for any length of time, and so it does in B. A pool that refused whenever the store and one server are away would only move the case: the side then has all of the servers, and A is a single fault.
 
 In C the old hosts were destroyed at the cut. In B they are destroyed at any later time. The new nodes receive the same in both for ever. So a pool that pages for B's last blocks can never clear its page in C.
 
-**Verdict: holds for a whole pool,** given that the uplink outlasts any outage of the store, and that `accept` clears a page. It does not cover an old upper node beside only two of many servers. Its history A then needs the other servers down too, which is no single fault, so that side could refuse. It is open as [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md).
+Only the operator can tell B from C, by looking at the hosts. So `ranpool pool accept` refuses while most servers are silent or were replaced, names them, and goes on only with `--powered-off`. etcd's `--force-new-cluster` and Pacemaker's manual fencing put the same duty on the operator.
+
+**Verdict: holds for a whole pool,** given that the uplink outlasts any outage of the store, and that `accept` clears a page. It did not cover an old upper node beside only two of many servers, whose history A is no single fault. That side now refuses, which has mended [W415](bugs/W415-replaced-nodes-that-cannot-learn-it.md). Between half and all of the servers, serving is a choice: it lets the uplink outlast the store and a server together, and the refusal of `accept` covers it.
 
 ## A second host of a server that nobody who is left has heard
 

@@ -8,8 +8,8 @@
 
 **Cause.** To that side, the split looks like an outage of the store and of the other nodes. So its upper node goes on renewing the servers' leases.
 
-**Fix.** With shared storage, only a `Renewal` for that very site renews a lease. An upper node sends one only for a site that it serves. Either the server hears all other upper nodes, or the node has confirmed its claim within 400 ms. It does that by a read of the store, or else by a synced write to the ledger. A node that takes a site waits those 400 ms more for the leases. [Recorded starts](../recorded-starts.md) has the options.
+**Fix.** Only a `Renewal` for that very site renews a lease. An upper node sends one only for a site that it serves, and only while it hears most servers or has read the store within 400 ms. A node that takes a site waits those 400 ms more for the leases. [Recorded starts](../recorded-starts.md#renewals) has the options, and the rule of 0.7.1, which asked the application's storage.
 
 **Test.** `faults.page_is_accepted_for_a_site_that_is_cut_off_with_its_upper_node` and `faults.page_is_accepted_for_a_site_whose_upper_node_is_cut_from_its_storage_too`. `faults.site_is_served_while_the_store_and_another_upper_node_are_away` guards the service.
 
-**Cost.** Five reads a second by each upper node while another is away. The uplink stops after about a second if the store, the storage and an upper node are all away.
+**Cost.** The uplink stops after about a second if the store and half of the servers are away together. A side with most servers serves on, so its page needs [`accept --powered-off`](W415-replaced-nodes-that-cannot-learn-it.md).

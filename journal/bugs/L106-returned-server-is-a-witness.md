@@ -8,12 +8,10 @@
 
 **Cause.** The old server answered from the boot that the roll had, so only one domain seemed harmed.
 
-**Fix.** A server that has heard nobody for 100 ms takes a new life, and a roll names a boot together with its life. Where time is stretched, that is 100 ms of wall time, and 20 ms of air time at least.
+**Fix.** The replacement serves only once [the store has recorded it](../recorded-starts.md), and the upper node reads the store before it asks for witnesses.
 
-**What is left.** A replacement that starts, serves and dies within that span, or while the old server still hears somebody, is not noticed. Both break [the assumptions](../../docs/guarantees.md) on replaced nodes.
+**The fix of 0.7.0.** A server that had heard nobody for 100 ms took a new life. That paged for servers that were only cut off ([W2501](W2501-cut-off-servers-pass-for-restarted.md)), and is deleted.
 
 **Test.** `faults.replaced_server_returns_to_an_upper_node_that_never_heard_the_other`, and the two `faults.both_holders_are_replaced_*`.
 
-**Cost.** A server that outlives all of its peers by that long counts as restarted. If its site has rebooted too, the upper node may page needlessly.
-
-**Tried.** 100 ms of air time, as 0.6.0 had it. A replacement now serves at once, so at a stretch of ten, one test still lost 56 blocks in silence.
+**Tried.** For that rule, 100 ms of air time, as 0.6.0 had it. A replacement now serves at once, so at a stretch of ten, one test still lost 56 blocks in silence.

@@ -6,7 +6,7 @@
 
 **How it showed.** In simulation, a server's old host gets its address back for 60 ms while the upper node is down. It is destroyed, and so are the site's memory and the other holder's. The new host comes back in the same boot, and nothing pages. Two plays on real processes both paged.
 
-**Cause.** By reading, a site takes ACKs from a boot that no ledger has recorded, and the other host then passes for its witness. That host takes a new life only once it has heard nobody for 100 ms.
+**Cause.** By reading, a site takes ACKs from a boot that no ledger has recorded, and the other host then passes for its witness. That host took a new life only once it had heard nobody for 100 ms.
 
 **Fix.** [Each start of a server is recorded](../recorded-starts.md) before an ACK rests on it, by the ledger or by the store. Either makes every other host of that server take a new life, so that it is no witness. What a replaced upper node records is left to [W415](W415-replaced-nodes-that-cannot-learn-it.md).
 

@@ -1,6 +1,6 @@
 # W415: replaced nodes that cannot learn it bring a block after a settled end
 
-**Status:** open for a replaced upper node that runs on, and otherwise mended
+**Status:** mended, and an assumption for an old majority of the servers
 
 **Found by** the search (`--kinds ledger`).
 
@@ -12,11 +12,16 @@
 | 79115352 | A replaced upper node ends a user, and its ledger is adopted again | An earlier fix |
 | 81033545, 81057060, 81031148, 91530263 | Two servers and a site each have two hosts | [Recorded starts](../recorded-starts.md) |
 | 81064485, 81082390 | An upper node that is cut from the store takes a site for removed, and ends its new users. A copy of it serves them meanwhile | Users that no run of the ledger has end only after a new turn and a census |
+| The replaced side has at most half of the servers | A replaced upper node that cannot reach the store renews the leases of the servers beside it, so an `accept` does not stop that side. In simulation, two of five servers lost 159 blocks with no page | Only a `Renewal` renews a lease, and it [needs the store or most servers](../recorded-starts.md#renewals) |
+| 500025228 | The old upper node ends a user, and is replaced from a copy of its ledger that lacks that end. The copy serves a clone of the site, which still has the user. The servers relay those blocks to the old node, which hands them over as recovered | A block that was sent after its user's settled end waits on the servers until the node has read the store again. Holding only the blocks of unknown runs was not enough |
 
-**What is left.** A replaced upper node that cannot reach the store renews the leases of the servers beside it, and permits their new starts. An `accept` therefore does not stop that side, and its destruction raises no second page. [No pool can avoid that](../what-no-pool-can-tell.md#a-replaced-pool-that-runs-on) unless an outage of the store stops the uplink. By reading, a second host that only that node has permitted can also bring a block after a settled end. No schedule has shown it.
+**An old majority.** [No pool can stop it](../what-no-pool-can-tell.md#a-replaced-pool-that-runs-on). A site, its upper node and most servers are cut from the store and from all other nodes.
 
-Seed 500025228 shows a block after a settled end with one host for each server. The old upper node ends a user, and is then replaced from a copy of its ledger that lacks that end. It keeps both servers, so the copy hears none and [needs no `adopt`](W463-backup-of-the-last-turn-is-restored.md). The copy serves a clone of the site, which still has the user. The servers relay those blocks to the old node, which cannot learn that it was replaced, and hands them over as recovered. No fix was built. A start could wait for silent servers, or the old node could hold such blocks until it has read the store.
+- In history A the store and the other servers are down. In B the operator has replaced the nodes of that side, and has accepted the page. That side receives the same in both. It must acknowledge in A, so it does in B.
+- In history C that side was destroyed at the cut. In B it is destroyed later. The new nodes receive the same in both for ever, and only B has lost blocks since the `accept`. So a page that can be cleared in C is cleared in B.
 
-**Left to try.** A page that is accepted while two domains are silent could fire again when they are removed or come back empty. That would narrow the case, and cannot close it. It was not built.
+Only the operator can tell B from C. So the upper node shows in the store which servers are silent or were replaced, if they are most. `ranpool pool accept` then refuses, names them, and goes on only with `--powered-off`.
 
-**Test.** `search.Search.ASettledEndIsFinalThoughEachServerHasTwoHosts`, `search.Seeds/ReplacedNodesServeEachOther.*`, and `former-boot-*` and `users-of-another-ledger-*` in `tests/search/fixed`. `search.Search.AnAcceptCoversNoLaterAckOfAReplacedPool` and `search.Search.AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded` are marked as open.
+**What the refusal cannot see.** A host that is replaced under the same folder id, as on a shared folder, passes for a restart. A server that was ever replaced counts as replaced whenever it has restarted, which can refuse needlessly. The count is of the servers that the new node knows, so servers that are added during the cut can hide an old majority.
+
+**Test.** `search.Search.AReplacedUpperNodeBesideTwoOfFiveServersGetsNoAckAfterAnAccept`, `AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded`, `custody.LeasesOfFourServers.*` and `tests/faults/test_replaced_side.py`. `search.Search.AnAcceptCoversNoLaterAckOfAReplacedPool` has its old schedule and verdict: the `accept` is refused, and the page stands. With `force: true` that schedule loses 178 blocks with no page, which is the false word that the guarantees exclude. The earlier cases have `search.Search.ASettledEndIsFinalThoughEachServerHasTwoHosts`, `search.Seeds/ReplacedNodesServeEachOther.*`, and `former-boot-*` and `users-of-another-ledger-*` in `tests/search/fixed`.

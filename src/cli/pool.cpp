@@ -37,6 +37,7 @@ struct Options {
   bool force = false;
   bool shared = false;
   bool empty = false;
+  bool powered_off = false;
   bool json = false;
   ApplyOptions apply;
 };
@@ -298,16 +299,21 @@ void advance_map(const Options& options) {
   const Pool pool(options.folder);
   require_one_map(options, pool.book);
   const auto store = membership::open_store(options.folder);
-  // The store has gone back, so its words may have been used since.
-  if (pool_map_of(*store, store->read({}), pool.settings).version() < options.known_version) {
-    update_turns(*membership::open_turn_store(options.folder, pool.settings), pool.settings,
-                 [](membership::TurnBook& book) {
-                   for (auto& [site, turn] : book.turns) {
-                     turn.adoption = {};
-                     turn.accepted = {};
-                   }
-                 });
-  }
+  const bool has_gone_back =
+      pool_map_of(*store, store->read({}), pool.settings).version() < options.known_version;
+  const auto pool_age = std::chrono::duration_cast<std::chrono::seconds>(
+      std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(pool.book.epoch));
+  update_turns(*membership::open_turn_store(options.folder, pool.settings), pool.settings,
+               [&](membership::TurnBook& book) {
+                 // A start leaves the map's version as it is.
+                 book.outrank_starts(pool.settings.servers, pool_age);
+                 if (!has_gone_back) return;
+                 // Its words may have been used since.
+                 for (auto& [site, turn] : book.turns) {
+                   turn.adoption = {};
+                   turn.accepted = {};
+                 }
+               });
   print_status(*store, update(*store, pool.settings, [&](PoolMap& newest) {
     newest.leave_out(pool.book.spares);
     newest.advance_to(options.known_version);
@@ -332,7 +338,6 @@ void add_words(CLI::App& pool, const std::shared_ptr<Options>& options) {
     return command;
   };
   const auto adopt = [](const Options& given) { adopt_ledgers(given.folder, given.nodes, given.empty); };
-  const auto accept = [](const Options& given) { accept_pages(given.folder, given.nodes); };
   const auto init = [](const Options& given) {
     check_wait(given);
     init_pool(given.folder, given.nodes, given.wait_s);
@@ -343,11 +348,17 @@ void add_words(CLI::App& pool, const std::shared_ptr<Options>& options) {
           "--wait", options->wait_s,
           "Wait this long at most for the upper nodes; by default 30 s, from slot 0 if that is later")
       ->type_name("SECONDS");
+  const auto accept = [](const Options& given) {
+    accept_pages(given.folder, given.nodes, given.powered_off);
+  };
   add_word(adopt, "adopt", "Let an upper node go on from an old ledger, or from an empty one", " upper-0")
       ->add_flag("--empty", options->empty,
                  "The storage is gone for good: admit the empty ledger that was refused");
   add_word(accept, "accept", "Clear the page that a loss cannot be ruled out, or that a ledger went back",
-           " site-17");
+           " site-17")
+      ->add_flag(
+          "--powered-off", options->powered_off,
+          "Most servers are silent or were replaced, and you have made sure that their old hosts are off");
 }
 
 }  // namespace

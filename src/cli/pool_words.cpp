@@ -30,6 +30,19 @@ void give_word(const std::filesystem::path& folder,
   print_words(after, pool.settings.sites);
 }
 
+std::string unheard_servers(const node::Turn& turn) {
+  return numbers_where(*turn.unheard.rbegin() + 1, [&](int server) { return turn.unheard.contains(server); });
+}
+
+std::string why_refused(int site, const node::Turn& turn) {
+  return fmt::format(
+      "nothing was accepted, because most servers are silent or were replaced, as the upper node of site-{} "
+      "sees it: servers {}. If their old hosts run on beyond a cut with an earlier upper node, they still "
+      "acknowledge blocks, and no page would tell of their loss. Bring them back, or make sure that they are "
+      "off, and run the command again with --powered-off",
+      site, unheard_servers(turn));
+}
+
 }  // namespace
 
 std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings,
@@ -104,7 +117,8 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
   }
 }
 
-void accept_pages(const std::filesystem::path& folder, const std::vector<std::string>& names) {
+void accept_pages(const std::filesystem::path& folder, const std::vector<std::string>& names,
+                  bool are_powered_off) {
   // A script may answer a page sooner than the page reaches the store.
   membership::pause_for(membership::Millis(250), {});
   bool has_page = false;
@@ -113,6 +127,8 @@ void accept_pages(const std::filesystem::path& folder, const std::vector<std::st
     for (const int site : sites_named(names, settings, book)) {
       const auto turn = book.turns.find(site);
       if (turn == book.turns.end() || turn->second.number == 0) continue;
+      if (turn->second.awaits_power_off() && !are_powered_off)
+        throw InputError(why_refused(site, turn->second));
       turn->second.accept();
       has_page |= turn->second.pages != node::PageNames{};
       has_any = true;
@@ -140,6 +156,11 @@ void print_words(const TurnBook& book, int sites) {
     if (turn.number == 0 && turn.waiting != 0)
       lines[{"new", "their upper node has an empty ledger, and waits for `ranpool pool init DIR`"}].insert(
           site);
+    if (turn.awaits_power_off()) {
+      lines[{"paging", fmt::format("servers {} are silent or were replaced, so `accept` needs --powered-off",
+                                   unheard_servers(turn))}]
+          .insert(site);
+    }
     for (const auto& [upper, ledger] : turn.refused) {
       lines[{"refused", fmt::format("upper-{} came with an {} ledger", upper, ledger == 0 ? "empty" : "old")}]
           .insert(site);

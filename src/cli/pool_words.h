@@ -17,7 +17,10 @@ std::set<int> sites_named(const std::vector<std::string>& names, const protocol:
 /// No node can tell storage that is gone from a bare mount point, so the operator says `may_be_empty`.
 void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::string>& names,
                    bool may_be_empty);
-void accept_pages(const std::filesystem::path& folder, const std::vector<std::string>& names);
+/// No node can tell servers that are off from ones that serve on beyond a cut, so the operator says
+/// `are_powered_off`.
+void accept_pages(const std::filesystem::path& folder, const std::vector<std::string>& names,
+                  bool are_powered_off);
 /// The pages and refusals that stand, and the words that no node has read yet.
 void print_words(const membership::TurnBook& book, int sites);
 

@@ -274,8 +274,6 @@ void NodeProcess::run_by_hand(const Runtime& runtime) {
   for (const NodeId node : nodes_) replaced += memory_.counters(node).get(node::Counter::replaced);
   // Its threads keep off the polling cores, if the process has others.
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
-  // The attendant waits for a silent store, and the host may be replaced before its first turn.
-  known_map_.note_own_start({.start = {}, .said_at = live::Timebase(book_.epoch, book_.time_scale).now()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
                        state_, spool_claim_.trouble, attachment_->to_watch(), attachment_->routes(),
                        known_map_, turns_, folder_ids_, news_, editions_, keys_});

@@ -42,6 +42,8 @@ Follower::Follower(const protocol::Settings& settings, Stores stores, Process pr
   if (has_server()) {
     process_.known_map->learn_warrants(std::nullopt);
     process_.known_map->date_warrants(kLongAgo);
+    const Hosted& server = process_.nodes.front();
+    process_.known_map->set_folder_entered(keeper_.has_entered(server.id, server.folder));
   }
   if (!process_.nodes.empty()) heard_ = process_.nodes.front().counters->get(node::Counter::fresh_datagrams);
 }
@@ -50,13 +52,19 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
   // A peer may have told it, before a read that hangs or during one.
   stop_retired();
   take_petitions();
-  note_served();
   std::optional<MapStore::Stored> stored = follow_map(stop);
   stop_retired();
   keep_turns(stored.has_value(), stop);
   if (!stop.stop_requested())
     set_gauge(node::Counter::map_unreachable, stored && !turn_trouble_.lasts() ? 0 : 1);
   return stored;
+}
+
+void Follower::log_trouble(const std::string& text) const {
+  const bool is_new = !process_.known_map->is_folder_entered();
+  process_.log(true, is_new
+                         ? text + ". This folder is new, so it serves no site until the store has entered it"
+                         : text);
 }
 
 void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
@@ -70,23 +78,19 @@ void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
     } else if (process_.turns != nullptr) {
       keeper_.serve(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
     } else if (has_map) {
-      // A young start asks for many looks at once, which would use up its wait for the pool's time.
-      const node::KnownMap& known = *process_.known_map;
-      const bool is_asked = known.warrants_asked() != known.warrants_date();
       read_warrants(stop);
-      const node::OwnStart own = known.own_start();
-      if (!is_asked || own.began || own.is_awaited) enter_server(stop);
+      enter_server(stop);
     }
     grant_petitions(has_map, stop);
     if (turn_trouble_.end()) process_.log(false, "the store of turns is back");
   } catch (const std::exception& error) {
     if (stop.stop_requested() || !turn_trouble_.is_news(error.what())) return;
-    process_.log(
-        true, fmt::format("{}: {}",
-                          process_.turns != nullptr ? "cannot take a turn, which an upper node needs to start"
-                                                    : "cannot enter its folder's id or its start, so it "
-                                                      "retires no earlier one yet, and needs the upper nodes",
-                          error.what()));
+    log_trouble(fmt::format("{}: {}",
+                            process_.turns != nullptr
+                                ? "cannot take a turn, which an upper node needs to start"
+                                : "cannot enter its folder's id or its start, so it "
+                                  "retires no earlier one yet, and cannot serve by the store",
+                            error.what()));
   }
 }
 
@@ -117,52 +121,67 @@ bool Follower::has_server() const {
 // The upper nodes tell it of each change. This is for what it missed while it was down, out of service or cut
 // off from them.
 void Follower::read_warrants(const std::stop_token& stop) {
-  const Nanos asked = process_.known_map->warrants_asked();
-  if (!has_server() || (has_read_warrants_ && asked == process_.known_map->warrants_date())) return;
+  if (!has_server()) return;
+  node::KnownMap& known = *process_.known_map;
+  const Nanos asked = known.warrants_asked();
+  const std::set<int> expected = known.take_expected_turns();
+  if (has_read_warrants_ && asked == known.warrants_date() && expected.empty() && known.is_folder_entered())
+    return;
   const TurnBook book = turn_book_of(*turn_store_, turn_store_->read(stop), *settings_);
   node::KnownMap::Warrants warrants{{}, book.starts()};
-  for (const auto& [site, turn] : book.turns) warrants.by_site[site] = turn.warrant;
+  for (const auto& [site, turn] : book.turns) {
+    if (turn.number != 0) warrants.by_site[site] = turn.warrant;
+  }
+  has_any_turn_ = !warrants.by_site.empty();
   const auto own = book.servers.find(process_.nodes.front().id.index());
   entered_ = own == book.servers.end() ? node::Start{} : own->second.start;
-  process_.known_map->learn_warrants(std::move(warrants));
-  process_.known_map->date_warrants(asked);
+  known.learn_warrants(std::move(warrants));
+  known.date_warrants(asked);
   has_read_warrants_ = true;
+  check_turns(expected, book);
 }
 
-void Follower::note_served() {
-  if (!has_server()) return;
-  if (const node::OwnStart own = process_.known_map->own_start(); own.has_served)
-    keeper_.note_began(process_.nodes.front().folder, *own.began);
+// An upper node takes its turn before it serves, and this read began after that.
+void Follower::check_turns(const std::set<int>& sites, const TurnBook& book) {
+  const auto lacking = std::ranges::find_if(sites, [&](int site) { return book.turn_of(site).number == 0; });
+  if (lacking == sites.end() || std::exchange(has_warned_of_stores_, true)) return;
+  process_.log(true,
+               fmt::format("the upper node of site-{} uses another store: its turn is not in {}. Unless "
+                           "that has just been emptied, {}. Let all hosts share one folder, or give "
+                           "each the same etcd.yaml",
+                           *lacking, turn_store_->name(),
+                           process_.known_map->is_folder_entered()
+                               ? "this server refuses the site whenever that node is away"
+                               : "this server refuses to serve"));
 }
 
 // Only while it hears its peers: a start that does not have the address replaces nothing.
 void Follower::enter_server(const std::stop_token& stop) {
   if (!has_server()) return;
+  node::KnownMap& known = *process_.known_map;
+  // A store with no turn may be this host's alone, and then no upper node would learn what it has entered.
+  if (!known.is_folder_entered() && !has_any_turn_) return;
   const auto& [id, counters, folder] = process_.nodes.front();
   const std::int64_t heard = counters->get(node::Counter::fresh_datagrams);
   if (std::exchange(heard_, heard) == heard) return;
-  const node::OwnStart own = process_.known_map->own_start();
-  // The pool's time tells an old folder from a new one, but its peers may not know that either.
-  constexpr int kLooksForTheTime = 4;
-  if (own.start.life != 0 && !own.began && looks_without_time_ < kLooksForTheTime) {
-    ++looks_without_time_;
-    return;
+  if (folder != 0 && (!has_entered_folder_ || keeper_.has_forgotten(*obeyed_))) {
+    has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop);
+    if (has_entered_folder_) known.set_folder_entered(true);
   }
-  const bool can_date = own.began && !has_dated_folder_;
-  if (folder != 0 && (!has_entered_folder_ || can_date || keeper_.has_forgotten(*obeyed_))) {
-    has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop, own);
-    has_dated_folder_ = own.began.has_value();
-  }
-  if (own.start == offered_ && (own.start == entered_ || !own.is_awaited)) return;
-  keeper_.enter_start(id, own, stop);
+  const node::OwnStart own = known.own_start();
+  const bool is_awaited = own.is_awaited || !known.is_folder_entered();
+  if (own.start == offered_ && (own.start == entered_ || !is_awaited)) return;
+  keeper_.enter_start(id, {own.start, is_awaited}, stop);
   offered_ = own.start;
   has_read_warrants_ = false;
   read_warrants(stop);
+  // A folder that has no id is new at each start.
+  if (folder == 0 && entered_ == own.start) known.set_folder_entered(true);
 }
 
 std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop) {
   const auto give_up = [this](const std::string& why) {
-    if (map_trouble_.is_news(why)) process_.log(true, "carrying on with the last pool map: " + why);
+    if (map_trouble_.is_news(why)) log_trouble("carrying on with the last pool map: " + why);
     return std::nullopt;
   };
   try {

@@ -68,13 +68,15 @@ class Follower {
 
   std::optional<MapStore::Stored> follow_map(const std::stop_token& stop);
   void follow_configuration(const MapStore::Stored& map, const std::stop_token& stop);
+  /// With the store.
+  void log_trouble(const std::string& text) const;
   void keep_turns(bool has_map, const std::stop_token& stop);
   bool has_server() const;
   bool is_in_du() const { return settings_->dus && process_.turns != nullptr; }
   void take_petitions();
   void grant_petitions(bool has_map, const std::stop_token& stop);
   void read_warrants(const std::stop_token& stop);
-  void note_served();
+  void check_turns(const std::set<int>& sites, const TurnBook& book);
   void enter_server(const std::stop_token& stop);
   void stop_retired();
   bool is_retired(NodeId node) const { return retired_.contains(node); }
@@ -89,12 +91,12 @@ class Follower {
   Process process_;
   std::vector<NodeId> followed_;  ///< its own servers and sites, or those that its upper node may speak for
   std::optional<PoolMap> obeyed_;
-  std::set<NodeId> retired_;  ///< of its own
-  node::Start offered_;       ///< to the store
-  node::Start entered_;       ///< as last read
-  bool has_entered_folder_ = false;
-  bool has_dated_folder_ = false;
-  int looks_without_time_ = 0;
+  std::set<NodeId> retired_;         ///< of its own
+  node::Start offered_;              ///< to the store
+  node::Start entered_;              ///< as last read
+  bool has_entered_folder_ = false;  ///< in this process
+  bool has_any_turn_ = false;        ///< as last read
+  bool has_warned_of_stores_ = false;
   bool has_read_warrants_ = false;  ///< since the map last changed
   std::int64_t heard_ = 0;          ///< datagrams, at the last look
   bool draining_ = false;

@@ -21,12 +21,16 @@ KnownFolders::KnownFolders(const protocol::Settings& settings, std::shared_ptr<M
       if (const auto node = NodeId::parse(name))
         std::ranges::transform(ids, std::back_inserter(retired_[*node]), id_of);
     }
-    if (document.contains("own")) own_ = {id_of(document.at("own")), document.at("began_ns").get<Nanos>()};
   } catch (const std::exception& error) {
     rethrow_if_shortage(error);
     // The store and the other nodes have it too.
     is_saved_ = false;
   }
+}
+
+bool KnownFolders::has(NodeId node, node::FolderId folder) const {
+  return (present_.contains(node) && present_.at(node) == folder) ||
+         (retired_.contains(node) && std::ranges::count(retired_.at(node), folder) > 0);
 }
 
 void KnownFolders::restore(PoolMap& map) const {
@@ -55,13 +59,6 @@ void KnownFolders::learn(const PoolMap& map, const TurnBook& book) {
   save();
 }
 
-void KnownFolders::note_began(node::FolderId folder, Nanos began) {
-  if (folder == own_.first || std::ranges::count(present_, folder, &ByNode::value_type::second) > 0) return;
-  own_ = {folder, began};
-  is_saved_ = false;
-  save();
-}
-
 void KnownFolders::save() {
   try {
     is_saved_ = is_saved_ || !saved_ || saved_->replace(saved_->read({}), json(), {});
@@ -77,10 +74,6 @@ std::string KnownFolders::json() const {
   for (const auto& [node, id] : present_) document["present"][node.name()] = text_of_id(id);
   for (const auto& [node, ids] : retired_) {
     for (const node::FolderId id : ids) document["retired"][node.name()].push_back(text_of_id(id));
-  }
-  if (own_.first != 0) {
-    document["own"] = text_of_id(own_.first);
-    document["began_ns"] = own_.second;
   }
   return document.dump() + '\n';
 }

@@ -15,18 +15,14 @@ class KnownFolders {
   KnownFolders(const protocol::Settings& settings, std::shared_ptr<MapStore> saved);
 
   bool are(const ByNode& present) const { return present == present_; }
+  /// Whether the folder has the node's place, or has had it.
+  bool has(NodeId node, node::FolderId folder) const;
   /// Gives `map` the retired folders that it lacks.
   void restore(PoolMap& map) const;
   /// The same, and gives `book` the folders that it lacks.
   void restore(PoolMap& map, TurnBook& book) const;
   /// Of a store that lacks nothing. A failure to save is tried again at the next call.
   void learn(const PoolMap& map, const TurnBook& book);
-  /// This server first ran from its folder at that air time. If the store has never had the folder, only that
-  /// tells it from a new one.
-  void note_began(node::FolderId folder, Nanos began);
-  std::optional<Nanos> began(node::FolderId folder) const {
-    return folder == own_.first ? std::optional(own_.second) : std::nullopt;
-  }
 
  private:
   void save();
@@ -36,7 +32,6 @@ class KnownFolders {
   std::shared_ptr<MapStore> saved_;
   ByNode present_;
   PoolMap::Retired retired_;
-  std::pair<node::FolderId, Nanos> own_;
   bool is_saved_ = true;
 };
 

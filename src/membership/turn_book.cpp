@@ -33,6 +33,25 @@ node::LedgerNames ledgers_in(const Json& turn, const char* key) {
   return names;
 }
 
+// A hexadecimal digit for each four servers, since every site of a large pool may have one.
+std::set<int> servers_in(const Json& turn, const char* key) {
+  const std::string digits = turn.value(key, "");
+  std::set<int> servers;
+  for (int server = 0; server < 4 * std::ssize(digits); ++server) {
+    if ((id_of(digits.substr(server / 4, 1)) >> server % 4 & 1) != 0) servers.insert(server);
+  }
+  return servers;
+}
+
+void put(Json& turn, const char* key, const std::set<int>& servers) {
+  if (servers.empty()) return;
+  std::string digits(*servers.rbegin() / 4 + 1, 0);
+  for (const int server : servers)
+    digits[server / 4] = static_cast<char>(digits[server / 4] | 1 << server % 4);
+  for (char& digit : digits) digit = "0123456789abcdef"[static_cast<unsigned char>(digit)];
+  turn[key] = digits;
+}
+
 void put(Json& turn, const char* key, const node::PageNames& names) {
   for (const node::Page page : node::kPages) {
     if (names[page] != 0) turn[key][kPageKeys[page]] = text_of_id(names[page]);
@@ -55,6 +74,7 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
              .value = id_of(turn.at("value")),
              .pages = pages_in(turn, "pages"),
              .accepted = pages_in(turn, "accepted_pages"),
+             .unheard = servers_in(turn, "unheard_servers"),
              .refused = ledgers_in(turn, "refused_ledgers")};
       if (turn.contains("adoption"))
         its.adoption = {id_of(turn.at("adoption")), ledgers_in(turn, "adopted_ledgers"),
@@ -72,9 +92,7 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
     const Json starts = document.value("starts", Json::object());
     for (const auto& [name, its] : starts.items()) {
       servers[node_named(name).index()] = {{id_of(its.at("boot")), number(its, "life")},
-                                           number(its, "repaid_in"),
-                                           id_of(its.at("folder")),
-                                           its.at("began_ns").get<Nanos>()};
+                                           number(its, "repaid_in")};
     }
   } catch (const Json::exception& error) {
     throw InputError(error.what());
@@ -93,6 +111,15 @@ node::Starts TurnBook::starts() const {
   return all;
 }
 
+void TurnBook::outrank_starts(int count, std::chrono::seconds pool_age) {
+  // A life counts the seconds of the pool's age by its host's clock, and a few more for each quick restart.
+  constexpr std::int64_t kLead = 86'400;
+  for (int server = 0; server < count; ++server) {
+    node::Start& start = servers[server].start;
+    start = {.life = static_cast<Life>(std::max<std::int64_t>(start.life, pool_age.count()) + kLead)};
+  }
+}
+
 std::string TurnBook::json(const protocol::Settings& settings) const {
   Json document{{"format", kFormat}, {"turns", Json::object()}, {"folders", Json::object()}};
   if (settings.epoch != 0) document["epoch_ns"] = settings.epoch;
@@ -101,6 +128,7 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
     entry = {{"number", turn.number}, {"value", text_of_id(turn.value)}};
     put(entry, "pages", turn.pages);
     put(entry, "accepted_pages", turn.accepted);
+    put(entry, "unheard_servers", turn.unheard);
     put(entry, "refused_ledgers", turn.refused);
     put(entry, "adopted_ledgers", turn.adoption.ledgers);
     put(entry, "refused_storage", turn.empty_storage);
@@ -116,11 +144,8 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
   }
   for (const auto& [node, id] : folders) document["folders"][node.name()] = text_of_id(id);
   for (const auto& [server, its] : servers) {
-    document["starts"][NodeId::server(server).name()] = {{"boot", text_of_id(its.start.boot)},
-                                                         {"life", its.start.life},
-                                                         {"repaid_in", its.repaid_in},
-                                                         {"folder", text_of_id(its.folder)},
-                                                         {"began_ns", its.folder_began}};
+    document["starts"][NodeId::server(server).name()] = {
+        {"boot", text_of_id(its.start.boot)}, {"life", its.start.life}, {"repaid_in", its.repaid_in}};
   }
   return document.dump() + '\n';
 }

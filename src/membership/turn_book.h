@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <string>
 
@@ -11,13 +12,10 @@ namespace ranpool::membership {
 /// Which ledger and which folder has each place. It lies beside the map, since it changes with every start of
 /// a site, and every node reads every change of the map.
 struct TurnBook {
-  /// Only that server writes it.
+  /// Only that server writes it, and `outrank_starts`.
   struct Server {
     node::Start start;
     Life repaid_in = 0;  ///< rises with each entry, so that a server that crashes in a loop writes seldom
-    /// The last folder that it has entered, and the air time at which it first ran from that.
-    node::FolderId folder = 0;
-    Nanos folder_began = 0;
     bool operator==(const Server&) const = default;
   };
 
@@ -41,6 +39,9 @@ struct TurnBook {
            (turns.contains(site) && turns.at(site).refused.contains(upper));
   }
   node::Starts starts() const;
+  /// `ranpool pool advance`. The store may have forgotten a start, so none that runs now is a witness any
+  /// more: each must take a new life. `pool_age` is in wall time.
+  void outrank_starts(int count, std::chrono::seconds pool_age);
   bool operator==(const TurnBook&) const = default;
 
   node::Turns::BySite turns;

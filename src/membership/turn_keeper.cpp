@@ -7,7 +7,6 @@ constexpr int kTries = 8;
 // A life counts the seconds of the pool's age, or more.
 constexpr Life kLivesPerEntry = 3600;
 constexpr Life kBurstOfEntries = 16;
-constexpr Nanos kSaidEvery = millis(25);
 }  // namespace
 
 void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, const std::stop_token& stop) {
@@ -80,18 +79,10 @@ void TurnKeeper::grant(const std::map<int, Petition>& petitions,
   }
 }
 
-bool TurnKeeper::enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop,
-                       const node::OwnStart& own) {
-  own_ = own;
-  if (own.began) own_.began = known_.began(folders.begin()->second).value_or(*own.began);
+bool TurnKeeper::enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop) {
   read(stop);
   TurnBook book = book_;
   const std::optional<PoolMap> after = replace_folders(folders, map, book, stop);
-  for (const auto& [server, folder] : folders) {
-    if (!after || !own_.began || !book.folders.contains(server) || book.folders[server] != folder) continue;
-    TurnBook::Server& its = book.servers[server.index()];
-    if (std::exchange(its.folder, folder) != folder) its.folder_began = *own_.began;
-  }
   if (!after || !write(std::move(book), stop)) return false;
   note_entered(folders, *after);
   return true;
@@ -143,14 +134,6 @@ bool TurnKeeper::write(TurnBook book, const std::stop_token& stop) {
   return true;
 }
 
-// If the other seems to begin in the future, the two times are not of one clock.
-bool TurnKeeper::was_replaced_unentered(NodeId node, const TurnBook& book) const {
-  const auto its = book.servers.find(node.index());
-  return node.kind() == NodeKind::kServer && own_.began && its != book.servers.end() &&
-         its->second.folder == book.folders.at(node) && *own_.began < its->second.folder_began &&
-         its->second.folder_began <= own_.said_at + kSaidEvery;
-}
-
 bool TurnKeeper::is_long_retired(NodeId node, node::FolderId folder, const PoolMap& map,
                                  const std::stop_token& stop) const {
   const auto listed = map.retired().find(node);
@@ -180,8 +163,7 @@ void TurnKeeper::place(const Folders& folders, PoolMap& map, TurnBook& book,
     node::FolderId& entered = book.folders.try_emplace(node, folder).first->second;
     if (entered == folder) continue;
     // One that was retired long ago is listed again, so that it learns of it.
-    const bool is_older = was_replaced_unentered(node, book) || is_long_retired(node, folder, map, stop);
-    map.retire(node, is_older ? folder : std::exchange(entered, folder));
+    map.retire(node, is_long_retired(node, folder, map, stop) ? folder : std::exchange(entered, folder));
   }
 }
 

@@ -27,14 +27,12 @@ class TurnKeeper {
   /// Writes what these ask for, by site. `is_allowed` is asked once for each that would change something.
   void grant(const std::map<int, Petition>& petitions, const std::function<bool(int site)>& is_allowed,
              const std::optional<PoolMap>& map, const std::stop_token& stop);
-  /// Gives these folders their places. False if another writer came first. `own` is of the server whose
-  /// folder it is.
-  bool enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop,
-             const node::OwnStart& own = {});
+  /// Gives these folders their places. False if another writer came first.
+  bool enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop);
   /// Records a server's start, unless a later one is there, or it has had too many and can do without.
   void enter_start(NodeId server, const node::OwnStart& own, const std::stop_token& stop);
-  /// As KnownFolders::note_began.
-  void note_began(node::FolderId folder, Nanos began) { known_.note_began(folder, began); }
+  /// Whether the store has ever had the folder, as far as this one or an earlier process of it knows.
+  bool has_entered(NodeId node, node::FolderId folder) const { return known_.has(node, folder); }
   /// Whether it lacks retired folders, which `enter` gives it again.
   bool has_forgotten(const PoolMap& map) const;
 
@@ -43,8 +41,6 @@ class TurnKeeper {
   bool write(TurnBook book, const std::stop_token& stop);
   /// Retires in `map` those that they replace, and notes them in `book`.
   void place(const Folders& folders, PoolMap& map, TurnBook& book, const std::stop_token& stop) const;
-  /// Whether the folder that is entered began after this one.
-  bool was_replaced_unentered(NodeId node, const TurnBook& book) const;
   bool is_long_retired(NodeId node, node::FolderId folder, const PoolMap& map,
                        const std::stop_token& stop) const;
   /// Records the retired folders that only the first map lists.
@@ -58,8 +54,7 @@ class TurnKeeper {
   Stores stores_;
   KnownFolders known_;
   UsedAdoptions used_{stores_.adoptions};
-  Folders entered_;     ///< A folder takes a place only once. If it has lost it since, it is the older one.
-  node::OwnStart own_;  ///< with the time at which its folder began
+  Folders entered_;  ///< A folder takes a place only once. If it has lost it since, it is the older one.
   MapStore::Stored stored_;
   TurnBook book_;  ///< of `stored_`
 };

@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -69,10 +70,6 @@ struct Members {
 struct OwnStart {
   Start start;
   bool is_awaited = false;  ///< some site cannot be served until the store has it
-  /// Two air times, once it knows the pool's: when this boot began, and when it said so.
-  std::optional<Nanos> began = {};
-  Nanos said_at = 0;
-  bool has_served = false;  ///< for long enough that `began` is final
 };
 
 /// The newest pool map that one process has read. Its follower writes, and its nodes read, on any threads.
@@ -131,7 +128,7 @@ class KnownMap {
   }
 
   struct Warrants {
-    std::map<int, std::uint32_t> by_site;  ///< as protocol::Warrant
+    std::map<int, std::uint32_t> by_site;  ///< as protocol::Warrant, of the sites that have had a turn
     std::optional<Starts> starts;          ///< none in a pool with no store
     bool operator==(const Warrants&) const = default;
   };
@@ -153,13 +150,24 @@ class KnownMap {
     if (said.start.life < own_.start.life) return;
     own_.is_awaited = said.is_awaited || (own_.is_awaited && own_.start == said.start);
     own_.start = said.start;
-    own_.said_at = said.said_at;
-    if (!own_.has_served) own_.began = said.began;
-    own_.has_served |= said.has_served;
   }
   OwnStart own_start() const {
     const std::scoped_lock lock(lock_);
     return own_;
+  }
+
+  /// Whether the store has ever entered this server's folder. No ACK rests on a new one.
+  void set_folder_entered(bool is_entered) { is_folder_entered_ = is_entered; }
+  bool is_folder_entered() const { return is_folder_entered_; }
+  /// An upper node serves the site, though the store had no turn for it. The follower looks again.
+  void expect_turn(int site) {
+    const std::scoped_lock lock(lock_);
+    expected_turns_.insert(site);
+    wake_();
+  }
+  std::set<int> take_expected_turns() {
+    const std::scoped_lock lock(lock_);
+    return std::exchange(expected_turns_, {});
   }
 
   /// A server has the follower read them again. Times are on the server's steady clock.
@@ -199,9 +207,11 @@ class KnownMap {
   std::map<NodeId, std::vector<FolderId>> retired_;
   std::optional<Warrants> warrants_ = Warrants{};
   OwnStart own_;
+  std::set<int> expected_turns_;
   std::function<void()> wake_ = [] {};
   std::atomic<Nanos> warrants_asked_ = kLongAgo;
-  std::atomic<Nanos> warrants_date_ = kNever;  ///< a pool with no store can give nothing up
+  std::atomic<Nanos> warrants_date_ = kNever;   ///< a pool with no store can give nothing up
+  std::atomic<bool> is_folder_entered_ = true;  ///< nor need one be, in such a pool
   std::atomic<MapVersion> version_ = 0;
   std::atomic<const protocol::Edition*> edition_ = nullptr;
   std::atomic<std::uint64_t> changes_ = 0;

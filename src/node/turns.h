@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/ids.h"
@@ -73,6 +74,9 @@ struct Turn {
   // What the operator can see, and the operator's word on it. None of it outlasts the turn.
   PageNames pages = {};
   PageNames accepted = {};
+  /// Beside a page: the servers that are silent or were replaced, if they are most of them. They may serve on
+  /// with an old upper node, so the page is accepted only once their hosts are off.
+  std::set<int> unheard = {};
   LedgerNames refused = {};
   Adoption adoption = {};
   std::uint32_t warrant = 0;  ///< as protocol::Warrant
@@ -89,6 +93,8 @@ struct Turn {
     admitted = std::exchange(waiting, 0);
     return true;
   }
+  /// Whether `ranpool pool accept` needs --powered-off.
+  bool awaits_power_off() const { return !unheard.empty() && pages != PageNames{} && accepted != pages; }
   /// `ranpool pool accept`.
   void accept() { accepted = pages; }
   /// `ranpool pool adopt`. If the node has been refused with a ledger that is not empty, it is about that

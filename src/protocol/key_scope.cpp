@@ -45,6 +45,8 @@ bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper, 
         return are_all_of<Lacking>(site, settings, payload);
       case Permit::kType:
         return are_all_of<Permit>(site, settings, payload) && are_released(&Permit::number, payload, now);
+      case Renewal::kType:
+        return are_all_of<Renewal>(site, settings, payload);
       case Census::kType:
         return are_all_of<Census>(site, settings, payload) && are_released(&Census::warrant, payload, now);
       case AskFreed::kType:

@@ -16,8 +16,8 @@ namespace ranpool::protocol {
 struct Warrant {
   static constexpr std::uint8_t kType = 145;
   using Number = std::uint32_t;
-  /// A server's *lease*: it serves a site for only this long after it has last heard that site's upper node
-  /// or read the store. So a withdrawal takes hold even beyond a cut, and sooner than a doubt pages.
+  /// A server's *lease*: it serves a site for only this long after it has last had a Renewal, or read the
+  /// store. So a withdrawal takes hold even beyond a cut, and sooner than a doubt pages.
   static constexpr Nanos kLease = millis(900);
   static constexpr Number kNone = 1;
   static constexpr bool is_held(Number number) { return number % 2 == 0; }
@@ -38,10 +38,11 @@ struct Permit {
   constexpr auto fields() { return std::tie(site, number, map, boot); }
 };
 
-/// Upper node that shares its storage: no other has taken the site unknown to this server. Nothing else that
-/// such a node says renews a lease.
+/// Upper node: it serves the site, and either hears most servers or has read in the store that no other has
+/// it. Nothing else that an upper node says renews a lease.
 struct Renewal {
   static constexpr std::uint8_t kType = 162;
+  static constexpr Nanos kPeriod = millis(100);
   /// How old that knowledge may be.
   static constexpr Nanos kOldest = millis(400);
   std::uint16_t site = 0;

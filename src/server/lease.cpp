@@ -1,96 +1,70 @@
 #include "server/lease.h"
 
-#include "node/air_clock.h"
 #include "protocol/boot_tag.h"
 
 namespace ranpool::server {
 namespace {
 
-// An upper node sends nothing to a shard that has no work, unless it is asked.
-constexpr Nanos kAskUpperAfter = millis(150);
+// Two renewals have then been missed.
 constexpr Nanos kAskStoreAfter = millis(250);
 constexpr Nanos kAskEvery = millis(25);
 // A server that crashes in a loop enters the store only if it must.
 constexpr Nanos kForAPermit = millis(100);
-constexpr Nanos kToLearnTheTime = millis(1000);
-
-// On the steady clock. Until the pool's time is known, `said_at` has it, if the process or a shard has told.
-Nanos boot_time(const protocol::Context& context) {
-  const node::OwnStart told = context.host.known_map().own_start();
-  if (told.began) return context.steady(*told.began);
-  return told.said_at != 0 ? told.said_at : kNever;
-}
 
 }  // namespace
 
-void Lease::grow() {
-  uppers_.resize(context_.settings.uppers);
-  sites_.resize(context_.settings.sites);
-}
-
-Nanos Lease::renewed(int site) const {
-  const protocol::Tenure& tenure = relayer_.tenures().of(site);
-  return tenure.term != 0 ? sites_[site].renewed : uppers_[tenure.upper].renewed;
-}
-
 bool Lease::covers(int site) const {
   const Life life = context_.host.life();
-  if (sites_[site].permitted == life) return is_fresh(std::max(renewed(site), store_read_));
-  return (entered_ == life || !has_store_) && is_fresh(store_read_);
+  const bool is_in_touch_with_store = (sites_[site].has_turn || !has_store_) && is_fresh(store_read_);
+  if (!is_folder_entered_) return false;
+  if (sites_[site].permitted == life) return is_fresh(sites_[site].renewed) || is_in_touch_with_store;
+  return (entered_ == life || !has_store_) && is_in_touch_with_store;
 }
 
 bool Lease::on_permit(const protocol::Permit& permit) {
   const Life life = context_.host.life();
   if (permit.boot != protocol::boot_tag(context_.boot, life)) return false;
-  sites_[permit.site].permitted = life;
-  if (booted_ != kNever) first_permit_ = std::min(first_permit_, now_);
+  OfSite& site = sites_[permit.site];
+  if (std::exchange(site.permitted, life) != life && has_store_ && !site.has_turn)
+    context_.host.known_map().expect_turn(permit.site);
   return true;
 }
 
-void Lease::on_stored(const std::optional<node::Starts>& starts) {
-  has_store_ = starts.has_value();
+void Lease::on_stored(const node::KnownMap::Warrants& stored) {
+  has_store_ = stored.starts.has_value();
   entered_ = 0;
-  if (!starts) return;
-  context_.incarnations.learn(*starts);
-  const auto stored = starts->find(context_.self.index());
-  if (stored == starts->end()) return;
+  if (!stored.starts) return;
+  for (int site = 0; site < std::ssize(sites_); ++site) sites_[site].has_turn = stored.by_site.contains(site);
+  context_.incarnations.learn(*stored.starts);
+  const auto start = stored.starts->find(context_.self.index());
+  if (start == stored.starts->end()) return;
   const node::Start own{context_.boot, context_.host.life()};
-  if (stored->second == own) entered_ = own.life;
-  if (!stored->second.outranks(own)) return;
-  context_.host.raise_life(stored->second.life + 1);
+  if (start->second == own) entered_ = own.life;
+  if (!start->second.outranks(own)) return;
+  context_.host.raise_life(start->second.life + 1);
   context_.count(node::Counter::lives_raised);
 }
 
 void Lease::tick() {
-  const Nanos now = context_.steady(context_.now);
-  const Nanos last = std::min(std::exchange(now_, now), now);
-  for (int index = 0; index < std::ssize(uppers_); ++index) {
-    Upper& upper = uppers_[index];
-    if (std::exchange(upper.heard, relayer_.heard(index)) != relayer_.heard(index)) upper.renewed = last;
-  }
+  now_ = context_.steady(context_.now);
   node::KnownMap& known = context_.host.known_map();
   store_read_ = known.warrants_date();
+  is_folder_entered_ = known.is_folder_entered();
   // No upper node permits one that has left, so it joins anew when it is called back.
   const bool has_left = context_.host.duty(context_.self).has_left();
   if (const node::Start start{context_.boot, context_.host.life()}; own_.start != start || has_left) {
     own_.start = start;
     own_.is_awaited = false;
-    if (booted_ == kNever) own_.said_at = booted_ = std::min(boot_time(context_), now);
-    began_ = asks_at_ = now;
+    began_ = asks_at_ = now_;
     is_joining_ = true;
   }
-  if (now >= asks_at_ && !has_left) ask();
+  if (now_ >= asks_at_ && !has_left) ask();
 }
 
 void Lease::tell_follower() {
   // Two hosts that both reach the store outbid each other without end.
   if (offered_ != own_.start.life && !entries_.take(context_.settings, now_)) return;
   offered_ = own_.start.life;
-  if (node::AirClock::is_set(context_.now)) {
-    own_.began = context_.now - (now_ - booted_);
-    own_.said_at = context_.now;
-    own_.has_served = first_permit_ <= now_ - kToLearnTheTime;
-  }
   context_.host.known_map().note_own_start(own_);
 }
 
@@ -100,9 +74,8 @@ void Lease::ask() {
   bool lacks_one = false;
   for (int site = 0; site < context_.settings.sites; ++site) {
     if (context_.settings.shard_of_site(site) != context_.shard) continue;
-    const Nanos since = sites_[site].permitted == own_.start.life ? std::max(renewed(site), began_) : began_;
-    if (since <= now_ - kAskUpperAfter) relayer_.keep_in_touch(site);
-    oldest = std::min(oldest, since);
+    const OfSite& its = sites_[site];
+    oldest = std::min(oldest, its.permitted == own_.start.life ? std::max(its.renewed, began_) : began_);
     lacks_one |= !covers(site);
   }
   is_joining_ &= lacks_one && age < kForAPermit;

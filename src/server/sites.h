@@ -84,7 +84,7 @@ class Sites {
   protocol::Context& context_;
   const Peers& peers_;
   Relayer& relayer_;
-  Warrants warrants_{context_, relayer_};
+  Warrants warrants_{context_};
   std::vector<Site*> by_index_;
   std::deque<Site> sites_;
   std::vector<Site*> listed_;

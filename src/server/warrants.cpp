@@ -20,7 +20,7 @@ void Warrants::read_map() {
   if (const std::uint64_t changes = known.changes(); std::exchange(map_changes_, changes) == changes) return;
   const node::Members members = known.members();
   const std::optional<node::KnownMap::Warrants> stored = known.warrants();
-  if (stored) lease_.on_stored(stored->starts);
+  if (stored) lease_.on_stored(*stored);
   for (int index = 0; index < std::ssize(sites_); ++index) {
     OfSite& site = sites_[index];
     // A spare has had no users, and may have joined by a map that this server has yet to read.

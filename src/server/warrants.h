@@ -13,9 +13,7 @@ class Warrants {
  public:
   using Number = protocol::Warrant::Number;
 
-  Warrants(protocol::Context& context, Relayer& relayer) : context_(context), lease_(context, relayer) {
-    grow();
-  }
+  explicit Warrants(protocol::Context& context) : context_(context), lease_(context) { grow(); }
   void grow();
   /// Once a slot.
   void follow_map();

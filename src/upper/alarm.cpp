@@ -262,6 +262,21 @@ Witnesses Alarm::witnesses() const {
   return Witnesses::by_greetings(context_.settings, ledger_.roll(), boots_);
 }
 
+// A ledger that is behind may have taken its roll from the new hosts.
+std::set<int> Alarm::most_unheard() const {
+  std::set<int> unheard;
+  int all = 0;
+  for (int server = 0; server < boots_.servers(); ++server) {
+    const BootTag rolled = ledger_.roll()[server];
+    if (boots_.is_idle(server) && !boots_.may_hold(server, rolled)) continue;
+    ++all;
+    const bool is_replaced = (is_behind() || boots_.of(server) != rolled) &&
+                             !context_.host.known_map().retired_of(NodeId::server(server)).empty();
+    if (is_replaced || boots_.silence_of(server) > Witnesses::kSilent) unheard.insert(server);
+  }
+  return 2 * std::ssize(unheard) > all ? unheard : std::set<int>{};
+}
+
 void Alarm::count_time(Slot silence) {
   const Nanos now = context_.steady(context_.now);
   const bool is_first = counted_ == kNever;
@@ -309,8 +324,7 @@ void Alarm::page(Slot silence) {
         pages,
         pages ? fmt::format(
                     "{}: a loss cannot be ruled out. It {} without a clean stop, and servers of two failure "
-                    "domains cannot vouch for its last blocks. {} A server that was "
-                    "cut off from all nodes counts as restarted. {}Start what is awaited. If that does not "
+                    "domains cannot vouch for its last blocks. {} {}Start what is awaited. If that does not "
                     "clear this, run `ranpool pool accept`",
                     site, is_replaced ? "has restarted or been removed" : "has gone silent",
                     servers->describe(), doubt_of_own_link(boots_))
@@ -360,6 +374,7 @@ void Alarm::tick(Slot silence, bool is_vouched, std::int64_t& questions) {
   pages_.set(node::kBehindPage, is_behind() ? 1 : 0, kNameOfBehind);
   if ((boots_.now() + ledger_.site()) % kSlotsPerLook != 0) return;
   page(silence);
+  pages_.set_unheard(pages_.has_any() ? most_unheard() : std::set<int>{});
   if (!std::exchange(wants_pairs_, may_move_roll(silence)) && wants_pairs_)
     census_.hurry(std::max(boots_.now(), replaced_));
 }

@@ -69,6 +69,8 @@ class Alarm {
   bool may_move_roll(Slot silence) const;
   /// By what has been heard lately, with no census.
   Witnesses witnesses() const;
+  /// As node::Turn::unheard.
+  std::set<int> most_unheard() const;
   void count_time(Slot silence);
   void page(Slot silence);
 

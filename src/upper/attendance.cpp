@@ -36,25 +36,15 @@ bool Attendance::on_present(NodeId server, Bytes uppers) {
   const auto names = [&](std::size_t upper) {
     return upper / 8 < uppers.size() && (uppers[upper / 8] >> upper % 8 & 1) != 0;
   };
-  Server& its = servers_[server.index()] = {boots_.now(), names(context_.self.index()), true};
+  servers_[server.index()] = {boots_.now(), names(context_.self.index())};
   for (std::size_t upper = 0; upper < uppers_.size(); ++upper) {
     if (names(upper)) uppers_[upper] = {.shares_storage = true};
-    its.names_all &= names(upper) || boots_.members().of(NodeId::upper(static_cast<int>(upper))).is_out;
   }
   return true;
 }
 
 bool Attendance::answers(int server) const {
   return boots_.now() - servers_[server].answered <= kAnswerLasts;
-}
-
-bool Attendance::hears_every_upper(int server) const { return answers(server) && servers_[server].names_all; }
-
-bool Attendance::is_any_upper_missed() const {
-  for (int server = 0; server < std::ssize(servers_); ++server) {
-    if (answers(server) && !servers_[server].names_all) return true;
-  }
-  return false;
 }
 
 void Attendance::on_stored(const node::Turn& before, const node::Turn& now) {

@@ -25,12 +25,7 @@ class Attendance {
   /// Once a slot. `on_stored` has had all up to that read, as Turns::answered.
   void tick(bool has_read_store, std::uint64_t read);
 
-  std::uint64_t last_read() const { return last_read_; }
   bool hears_any() const { return hears_any_; }
-  /// Whether the server would be told if any other node took a site.
-  bool hears_every_upper(int server) const;
-  /// Whether one that answers would not.
-  bool is_any_upper_missed() const;
   bool hears_most() const { return hears_most_; }
   /// In this slot, to show the other side of a split that this node runs. Never in a whole pool, and ever
   /// more rarely, since etcd keeps every revision.
@@ -49,7 +44,6 @@ class Attendance {
   struct Server {
     Slot answered = slot_at(kLongAgo);  ///< as Boots::now
     bool vouches = false;               ///< for this node
-    bool names_all = false;
   };
   struct Upper {
     Slot absence = 0;      ///< below 0 for one that may still be starting

@@ -92,8 +92,18 @@ void Handing::end(const Span& span, bool is_settled) {
   calls_.application().end({span.user, generation_of(span.first)}, is_settled, ledger_.add(span),
                            context_.now);
   context_.count(Counter::users_ended);
-  if (!is_settled) context_.count(Counter::users_cut_short);
   on_moved(span);
+  if (!is_settled) return context_.count(Counter::users_cut_short);
+  ends_.resize(ledger_.end_user() - ledger_.first_user());
+  Ends& ends = ends_[span.user - ledger_.first_user()];
+  ends = {std::min(ends.first, slot_at(context_.now)), std::max(ends.highest, generation_of(span.first))};
+}
+
+bool Handing::may_follow_end(const Copy& copy) const {
+  const std::size_t place = copy.id.user - ledger_.first_user();
+  const Generation generation = generation_of(copy.id.seq);
+  return place < ends_.size() && generation <= ends_[place].highest && copy.slot > ends_[place].first &&
+         ledger_.listing(copy.id) == Ledger::Listing::kAbsent && !ledger_.standing(copy.id.user, generation);
 }
 
 void Handing::tell(const protocol::Confirm& confirm, const Holders& holders) {

@@ -44,6 +44,8 @@ class Handing {
   void give_up(const Span& span);
   void name_gap(Span gap);
   void end(const Span& span, bool is_settled);
+  /// Whether the copy may be of a user that went on after this life had given it a settled end.
+  bool may_follow_end(const Copy& copy) const;
 
   void confirm(const protocol::CopyId& id, const Holders& holders) {
     tell({id, ledger_.call_of(id)}, holders);
@@ -63,6 +65,12 @@ class Handing {
     Seq cursor = 0;  ///< after the call, if it moved one
   };
 
+  /// Of a place's settled ends.
+  struct Ends {
+    Slot first = slot_at(kNever);
+    Generation highest = 0;
+  };
+
   void tell(const protocol::Confirm& confirm, const Holders& holders);
   void confirm_when_synced(const Copy& copy) { unsynced_.push_back({calls_.last(), copy.id, copy.holders}); }
   void on_moved(const Span& span) { unsynced_.push_back({calls_.last(), {0, span.user}, {}, span.next}); }
@@ -74,6 +82,7 @@ class Handing {
   DeliveryPace& pace_;
   /// Bounded by the servers' held memory, which each of these takes a part of.
   std::deque<Unsynced> unsynced_;
+  std::vector<Ends> ends_;  ///< by place, from the first
   std::size_t waiting_bytes_ = 0;
   std::int64_t delivered_ = 0;
   bool has_news_of_gaps_ = true;

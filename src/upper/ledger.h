@@ -44,10 +44,6 @@ class Ledger {
 
   const Head& head() const { return head_; }
   void set_head(const Head& head);
-  /// Writes the head again.
-  void touch() {
-    if (head_key_) write(*head_key_, head_);
-  }
   void note_behind(Head::Behind how);
   /// The same for a freed copy that it lacks, but only once for each, so that an accepted page stays away.
   void note_lacking(const protocol::CopyId& copy);

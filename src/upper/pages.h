@@ -25,6 +25,10 @@ class Pages {
     names_[page] = count > 0 ? name : 0;
     return gauges_[page].set(count);
   }
+  bool has_any() const { return names_ != node::PageNames{}; }
+  /// As node::Turn::unheard.
+  const std::set<int>& unheard() const { return unheard_; }
+  void set_unheard(std::set<int> servers) { unheard_ = std::move(servers); }
   void end_all() {
     for (const node::Page page : node::kPages) set(page, 0);
   }
@@ -32,6 +36,7 @@ class Pages {
  private:
   std::array<Share, node::kPages.size()> gauges_;
   node::PageNames names_ = {};
+  std::set<int> unheard_;
 };
 
 }  // namespace ranpool::upper

@@ -50,15 +50,6 @@ void Seat::watch_syncs() {
   if (is_synced) awaited_call_ = shared_.calls.last();
 }
 
-void Seat::probe_claim(Nanos now) {
-  if (!shared_.calls.is_synced(probe_)) return;
-  confirm(probed_);
-  if (now < probed_ + protocol::Renewal::kOldest / 2) return;
-  link_->touch_ledger();
-  probe_ = shared_.calls.last();
-  probed_ = now;
-}
-
 void Seat::serve(Slot first_slot) {
   tenure_.first_slot = first_slot;
   if (std::exchange(until_, slot_at(kNever)) != slot_at(kNever)) from_ = first_slot;
@@ -74,7 +65,6 @@ void Seat::drop_ledger() {
   link_.reset();
   is_reading_ = is_serving_ = false;
   waited_ = unsynced_for_ = 0;
-  confirmed_ = probed_ = kLongAgo;
 }
 
 void Seat::yield(Slot from) {

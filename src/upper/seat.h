@@ -38,11 +38,6 @@ class Seat {
   }
   /// As Application::has_lost.
   bool has_lost() { return shared_.calls.application().has_lost(index()); }
-  /// It was this node's site at that time on the steady clock.
-  void confirm(Nanos as_of) { confirmed_ = std::max(confirmed_, as_of); }
-  bool is_confirmed(Nanos now) const { return now < confirmed_ + protocol::Renewal::kOldest; }
-  /// Once a slot while it serves and the store is silent. The application's storage confirms it instead.
-  void probe_claim(Nanos now);
   /// From now on the link hears and speaks. A downlink that is under way goes on.
   void serve(Slot first_slot);
   /// Nothing more is delivered or confirmed.
@@ -81,9 +76,6 @@ class Seat {
   Slot waited_ = 0;  ///< for the application to answer
   Calls::Number awaited_call_ = 0;
   Slot unsynced_for_ = 0;  ///< that call
-  Nanos confirmed_ = kLongAgo;
-  Nanos probed_ = kLongAgo;
-  Calls::Number probe_ = 0;
   // As the last link knew them.
   protocol::Pair pair_;
   RunId run_ = 0;

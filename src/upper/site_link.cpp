@@ -52,7 +52,7 @@ void SiteLink::begin(const Tenure& tenure) {
   // Boots has no map before its first tick.
   if (context_.host.known_map().members().of(outbox_.to()).is_drained) ledger_.trust_imported();
   heard_ = began_ = boots_.now();
-  warrantor_.begin(tenure.term);
+  warrantor_.begin();
   places_.record_orphans();
   if (tenure.term != 0 && !is_out()) greet(false);
 }
@@ -77,6 +77,9 @@ bool SiteLink::on_relay(NodeId server, const Relay& relay, Bytes block) {
   // A holder keeps relaying only while it hears from this node.
   Outbox& outbox = servers_.to(server, index());
   const Copy copy{relay.block, relay.origin, block, relay.slot, relay.snr, {server, other}};
+  // Another ledger may have replaced this one, and served the user. The servers keep the block for the
+  // latest.
+  if (handing_.may_follow_end(copy) && !turn_.is_latest_after(copy.slot)) return true;
   if (copy.id.run != ledger_.head().present || !warrantor_.is_held()) alarm_.on_copy(copy);
   const Places::Reply reply = places_.on_copy(copy);
   if (reply == Places::Reply::kConfirm) handing_.confirm(copy.id, copy.holders);
@@ -434,7 +437,7 @@ void SiteLink::store_new_servers() {
 
 void SiteLink::follow_store() {
   store_new_servers();
-  alarm_.accept(turn_.tick(alarm_.pages().names()), silence(), run() == 0 || silence() > kSilentSlots);
+  alarm_.accept(turn_.tick(alarm_.pages()), silence(), run() == 0 || silence() > kSilentSlots);
   if (const std::optional<Witnesses> servers = inquiry_.take_doubt()) alarm_.on_unproven_ledger(*servers);
 }
 

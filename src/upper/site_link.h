@@ -65,7 +65,6 @@ class SiteLink {
   void tick(std::int64_t& questions, std::optional<protocol::Intake> intake);
   std::int64_t take_delivered() { return handing_.take_delivered(); }
   /// The application syncs this only while the node has the claim.
-  void touch_ledger() { ledger_.touch(); }
   void resume(const User& user) { places_.resume(user); }
   void on_stop();
   /// As Places::prefetch.

@@ -344,48 +344,25 @@ void Succession::advance(Seat& seat) {
                                        is_planned ? "" : ", which is silent"));
 }
 
-// A node that a server does not hear may have taken any site, and be about to give it up for lost.
-void Succession::confirm_seats() {
-  if (!attendance_.is_any_upper_missed()) return;
-  constexpr Nanos kPeriod = protocol::Renewal::kOldest / 2;
-  node::Turns& turns = context_.host.turns();
-  const Nanos now = context_.steady(context_.now);
-  const bool has_read = attendance_.last_read() >= confirming_read_;
-  const bool is_due = now >= confirming_since_ + kPeriod;
-  for (auto& [site, seat] : seats_) {
-    if (seat.serving() == nullptr) continue;
-    const node::Holder& holder = sites_[site].stored.holder;
-    const bool is_untaken = holder == node::Holder{self(), 0, sites_[site].claimed};
-    if (has_read && (is_own(holder) || is_untaken)) seat.confirm(confirming_since_);
-    if (!has_read && is_due) seat.probe_claim(now);
-  }
-  if (!has_read || !is_due) return;
-  confirming_since_ = now;
-  confirming_read_ = turns.ask_to_read();
-}
-
 void Succession::announce() {
   if (std::exchange(boots_changes_, boots_.changes()) != boots_.changes()) announce_at_ = announce_gap_ = 0;
   if (boots_.now() < announce_at_) return;
   announce_gap_ = std::clamp(2 * announce_gap_, kShortestAnnounceGap, kLongestAnnounceGap);
   announce_at_ = boots_.now() + announce_gap_;
-  const auto tell_servers = [&](const protocol::Tenure& tenure, bool is_confirmed) {
+  const auto tell_servers = [&](const protocol::Tenure& tenure) {
     for (int server = 0; server < context_.settings.servers; ++server) {
       // A spare may have no address.
       if (boots_.of(server) == 0 && boots_.is_idle(server)) continue;
-      protocol::Outbox& outbox = shared_.servers.to(NodeId::server(server), tenure.site);
-      outbox.add(tenure);
-      if (tenure.term != 0 && (is_confirmed || attendance_.hears_every_upper(server)))
-        outbox.add(protocol::Renewal{tenure.site});
+      shared_.servers.to(NodeId::server(server), tenure.site).add(tenure);
     }
   };
   for (int site = 0; site < std::ssize(sites_); ++site) {
     if (const Seat* seat = seat_of(site); seat != nullptr && seat->serving() != nullptr) {
-      tell_servers(seat->tenure(), seat->is_confirmed(context_.steady(context_.now)));
+      tell_servers(seat->tenure());
     } else if (sites_[site].stored.holder.term == 0 &&
                attendance_.absence_of(holder_of(site)) >= Attendance::kGoneAfter) {
       // Term 0 displaces nobody, so each server answers with the tenure that it follows.
-      tell_servers({static_cast<std::uint16_t>(site), static_cast<std::uint16_t>(self())}, false);
+      tell_servers({static_cast<std::uint16_t>(site), static_cast<std::uint16_t>(self())});
     }
   }
 }
@@ -459,7 +436,6 @@ void Succession::tick() {
     seats_.erase(site);
     shared_.calls.application().release(site);
   }
-  confirm_seats();
   announce();
   report();
 }

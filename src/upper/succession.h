@@ -104,7 +104,6 @@ class Succession {
   void give_back_if_stalled(Seat& seat);
   /// Of a node that is sent away.
   void give_up_if_silent(const Seat& seat);
-  void confirm_seats();
   void announce();
   void report();
 
@@ -122,9 +121,7 @@ class Succession {
   std::optional<node::MapVersion> map_version_;
   bool has_read_store_ = false;
   std::int64_t stale_ = 0;
-  std::uint64_t confirming_read_ = 0;
-  Nanos confirming_since_ = kLongAgo;  ///< on the steady clock
-  Slot announce_at_ = 0;               ///< as Boots::now
+  Slot announce_at_ = 0;  ///< as Boots::now
   Slot announce_gap_ = 0;
 };
 

@@ -54,6 +54,14 @@ TurnTaker::Fitness TurnTaker::fitness() const {
   return stored ? fitness(*stored) : Fitness::kUnknown;
 }
 
+bool TurnTaker::is_latest_after(Slot slot) {
+  if (slot > latest_after_ && asked_for_ == latest_after_) {
+    asked_for_ = std::max(slot, slot_at(context_.now));
+    slots_read_ = context_.host.turns().ask_to_read();
+  }
+  return slot <= latest_after_ && !is_stale_;
+}
+
 void TurnTaker::inquire() {
   if (inquiry_.result() == Inquiry::Result::kOpen) {
     const std::optional<node::Turn> stored = context_.host.turns().stored(ledger_.site());
@@ -62,7 +70,7 @@ void TurnTaker::inquire() {
   inquiry_.tick();
 }
 
-node::PageNames TurnTaker::tick(const node::PageNames& pages) {
+node::PageNames TurnTaker::tick(const Pages& pages) {
   node::Turns& turns = context_.host.turns();
   if (is_stale_) return {};
   inquire();
@@ -78,12 +86,17 @@ node::PageNames TurnTaker::tick(const node::PageNames& pages) {
                                 {.number = head.turn + 1,
                                  .value = head.next_turn,
                                  .holder = holder_,
-                                 .pages = pages,
+                                 .pages = pages.names(),
+                                 .unheard = pages.unheard(),
                                  .warrant = head.warrant}});
     step_ = Step::kSwapping;
   }
+  // What that read has found is judged below.
+  if (turns.answered() >= slots_read_) latest_after_ = asked_for_;
   const std::uint64_t changes = turns.changes();
-  const bool has_news = std::exchange(pages_, pages) != pages || is_wanted_;
+  const bool has_news = pages_ != pages.names() || unheard_ != pages.unheard() || is_wanted_;
+  pages_ = pages.names();
+  unheard_ = pages.unheard();
   const bool is_due = std::exchange(changes_, changes) != changes || (has_news && step_ == Step::kIdle);
   const std::optional<node::Turn> stored = is_due ? turns.stored(ledger_.site()) : std::nullopt;
   if (!stored || (step_ != Step::kIdle && *stored == from_)) return {};
@@ -183,6 +196,7 @@ void TurnTaker::refuse() {
 void TurnTaker::publish(const node::Turn& stored) {
   node::Turn shown = stored;
   shown.pages = pages_;
+  shown.unheard = unheard_;
   shown.refused.clear();
   shown.empty_storage.clear();
   node::Turns& turns = context_.host.turns();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "upper/inquiry.h"
+#include "upper/pages.h"
 
 namespace ranpool::upper {
 
@@ -27,12 +28,14 @@ class TurnTaker {
   bool awaits_init() const { return awaits_init_; }
   /// Another ledger has. It lasts.
   bool is_stale() const { return is_stale_; }
+  /// Whether the store has shown no other ledger since a block of that slot was seen. If not, it is read.
+  bool is_latest_after(Slot slot);
   /// Takes another, in the background.
   void renew() { is_wanted_ = true; }
   bool is_taking() const { return is_wanted_ || step_ != Step::kIdle; }
 
   /// Once a slot, with the pages that the store is to show. Returns those that the operator has accepted.
-  node::PageNames tick(const node::PageNames& pages);
+  node::PageNames tick(const Pages& pages);
   /// In its place, these take no turn. The first is for an unknown fitness, and the second for an unfit
   /// ledger.
   void inquire();
@@ -63,9 +66,14 @@ class TurnTaker {
   /// The turn in which an `accept` counts. One in another has been used, and is back with a restored store.
   std::uint64_t current_ = inherited_;
   node::PageNames pages_ = {};
+  std::set<int> unheard_;
   node::Holder holder_;
   /// A claim may come late. What the store had before it must not take the place of a later turn's value.
   std::uint64_t awaited_read_ = 0;
+  /// For `is_latest_after`: the read that is under way, the slot that it is for, and that of the last one.
+  std::uint64_t slots_read_ = 0;
+  Slot asked_for_ = slot_at(kLongAgo);
+  Slot latest_after_ = slot_at(kLongAgo);
   std::uint64_t changes_ = 0;
   std::uint64_t drawn_ = 0;
   Step step_ = Step::kIdle;

@@ -49,10 +49,8 @@ void Warrantor::on_answer(const node::Envelope& server, Number known) {
     told_[server.from.index()] = Boots::tag_of(server);
 }
 
-// The site's last node may renew leases until it has missed its claim.
-void Warrantor::begin(node::Term term) {
-  leases_end_ = boots_.now() + kLeaseSlots + (term != 0 ? slot_at(protocol::Renewal::kOldest) : 0);
-}
+// The site's last node may renew leases until what it knows is too old.
+void Warrantor::begin() { leases_end_ = boots_.now() + kLeaseSlots + slot_at(protocol::Renewal::kOldest); }
 
 void Warrantor::tick(const RollCall& roll) {
   if (!is_stored_) leases_end_ = std::max(leases_end_, boots_.now() + kLeaseSlots);

@@ -18,7 +18,7 @@ class Warrantor {
       : ledger_(ledger), turn_(turn), boots_(boots), servers_(servers) {}
 
   /// When the node begins to serve the site.
-  void begin(node::Term term);
+  void begin();
 
   Number number() const { return ledger_.head().warrant; }
   /// By the present run.

@@ -78,16 +78,9 @@ TEST_F(CatchingUp, NothingPagesIfASiteRebootsWhileTwoServersAreOnlyCutOff) {
   reboot_site();
   stage.run_for(millis(250));
   cut_off({});
-  const bool has_paged = pages();
+  EXPECT_FALSE(pages());
   EXPECT_THAT(delivered(), ElementsAre(0, 1, 2));
   EXPECT_EQ(at_upper(Counter::lost_blocks), 0);
-  if (has_paged) {
-    EXPECT_THAT(
-        stage.host(kUpper).logged,
-        testing::Contains(testing::HasSubstr("Restarted: server-0, server-1. A server that was cut off")));
-  }
-  const test::OpenBug open_bug("W2501");
-  EXPECT_FALSE(has_paged);
 }
 
 TEST_F(CatchingUp, WhatTheApplicationHadSyncedIsALossEvenIfItsSiteHasGoneAndLaterBlocksAreHeld) {

@@ -6,8 +6,9 @@ namespace {
 
 class Leases : public WholePool {
  protected:
-  Leases() {
+  explicit Leases(const protocol::Settings& settings = fake::small_pool()) : WholePool(settings) {
     stage.logging = false;
+    for (int index = 0; index < settings.servers; ++index) servers.push_back(NodeId::server(index));
     for (const NodeId server : servers) stage.host(server).known_map().date_warrants(kLongAgo);
     send(1);
   }
@@ -29,8 +30,53 @@ class Leases : public WholePool {
     return true;
   }
 
-  const std::array<NodeId, 3> servers = {NodeId::server(0), NodeId::server(1), NodeId::server(2)};
+  std::vector<NodeId> servers;
 };
+
+class LeasesOfFourServers : public Leases {
+ protected:
+  LeasesOfFourServers() : Leases(with_four_servers()) {}
+
+ private:
+  static protocol::Settings with_four_servers() {
+    protocol::Settings settings = fake::small_pool();
+    settings.servers = 4;
+    return settings;
+  }
+};
+
+TEST_F(LeasesOfFourServers, AreRenewedWithoutTheStoreByAnUpperNodeThatHearsMost) {
+  stage.has_store = false;
+  cut_off({servers[3]});
+  EXPECT_TRUE(always_gets_acks(false));
+}
+
+TEST_F(LeasesOfFourServers, AreRenewedByAnUpperNodeThatHearsHalfOnlyWhileItReadsTheStore) {
+  cut_off({servers[2], servers[3]});
+  stage.run_for(millis(20));
+  EXPECT_TRUE(always_gets_acks(false));
+  stage.has_store = false;
+  stage.run_for(protocol::Warrant::kLease + protocol::Renewal::kOldest);
+  EXPECT_FALSE(gets_an_ack());
+  cut_off({servers[3]});
+  stage.run_for(millis(60));
+  EXPECT_TRUE(gets_an_ack());
+}
+
+TEST_F(Leases, NoAckRestsOnAFolderThatTheStoreHasNotEntered) {
+  for (const int index : {0, 1}) stage.host(servers[index]).known_map().set_folder_entered(false);
+  stage.run_for(millis(20));
+  EXPECT_FALSE(gets_an_ack());
+  stage.host(servers[0]).known_map().set_folder_entered(true);
+  stage.run_for(millis(50));
+  EXPECT_TRUE(gets_an_ack());
+}
+
+TEST_F(Leases, AreNotRenewedByAStoreThatHasNoTurnOfTheSite) {
+  stage.kill(kUpper);
+  for (const NodeId server : servers) stage.host(server).known_map().learn_warrants({{{}, node::Starts{}}});
+  EXPECT_FALSE(always_gets_acks(true));
+}
 
 TEST_F(Leases, AreRenewedByAnUpperNodeThatHasNothingToSend) {
   stage.run_for(2 * protocol::Warrant::kLease);

@@ -10,25 +10,23 @@ NOBODY = 65534
 
 
 class MapFile(FaultTest):
-    def test_map_commands_are_given_on_different_hosts(self) -> None:
-        pool = self.serving(Pool(etcd=False))
-        pool.power_off(pool.site)
-        is_removed = pool.command("remove", pool.site, "--force", on=pool.upper, check=False).status == 0
-        pool.allow(0.2)
-        is_added = pool.command("add", pool.site, on=pool.site, check=False).status == 0
-        if is_removed and not is_added:
-            pool.command("add", pool.site, on=pool.upper)
+    def with_a_folder_each(self) -> Pool:
+        """Its servers refuse to serve, but all nodes run and leave their facts."""
+        pool = self.use(Pool(etcd=False))
         pool.start()
-        # A command that exits with 0 has changed the pool's map, and not just one host's.
-        pool.expect_service()
-        pool.unplug(pool.site)
-        pool.allow(0.15)
-        pool.plug(pool.site)
-        pool.expect_service(200)
-        pool.judge()
+        pool.until("all have left facts", lambda: all(any(n.folder.glob("facts/*.json")) for n in pool.nodes))
+        return pool
+
+    def test_map_commands_are_given_on_different_hosts(self) -> None:
+        """A command that exits with 0 would have changed only one host's map."""
+        pool = self.with_a_folder_each()
+        pool.power_off(pool.site)
+        self.assertEqual(pool.command("remove", pool.site, "--force", on=pool.upper, check=False).status, 2)
+        self.assertEqual(pool.command("add", pool.site, on=pool.site, check=False).status, 2)
+        self.assertFalse([node for node in pool.nodes if (node.folder / "pool-map.json").exists()])
 
     def test_map_command_is_given_in_a_copy_of_a_used_folder(self) -> None:
-        pool = self.serving(Pool(etcd=False))
+        pool = self.with_a_folder_each()
         used, copy = pool.servers[:2]
         pool.stop(used, copy)
         shutil.copytree(used.folder / "facts", copy.folder / "facts", dirs_exist_ok=True)
@@ -41,11 +39,8 @@ class MapFile(FaultTest):
         self.assertEqual(ran.status, 2, ran.output)
 
     def test_map_command_is_given_in_a_copy_from_a_running_host(self) -> None:
-        pool = self.serving(Pool(etcd=False))
+        pool = self.with_a_folder_each()
         used, copy = pool.servers[:2]
-        pool.until(
-            "both have left facts", lambda: all(any(n.folder.glob("facts/*.json")) for n in (used, copy))
-        )
         for file in used.folder.glob("facts/*.json"):
             shutil.copy(file, copy.folder / "facts")
         (own,) = copy.folder.glob(f"facts/{copy.name}.*.json")
@@ -55,11 +50,8 @@ class MapFile(FaultTest):
         self.assertEqual(ran.status, 2, ran.output)
 
     def test_map_command_is_given_in_a_folder_that_two_hosts_use(self) -> None:
-        pool = self.serving(Pool(etcd=False))
+        pool = self.with_a_folder_each()
         one, other = pool.servers[:2]
-        pool.until(
-            "both have left facts", lambda: all(any(n.folder.glob("facts/*.json")) for n in (one, other))
-        )
         for file in one.folder.glob("facts/*.json"):
             (other.folder / "facts" / file.name).symlink_to(file)
         pool.allow(0.5)

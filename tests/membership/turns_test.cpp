@@ -1,5 +1,4 @@
 #include "membership/store_fixture.h"
-#include "support/open_bug.h"
 
 namespace ranpool::membership {
 namespace {
@@ -47,6 +46,19 @@ struct Player {
 
 class TurnsTest : public StoreTest {
  protected:
+  /// No server enters a store before that.
+  void take_a_turn() const {
+    update_turns(*open_turn_store(folder.path(), settings), settings, [](TurnBook& book) {
+      book.turns[0] = {1, 1};
+    });
+  }
+  /// Returns what brings it back.
+  std::function<void()> take_store_away() const {
+    const std::shared_ptr store = open_turn_store(folder.path(), settings);
+    const MapStore::Stored whole = store->read({});
+    EXPECT_TRUE(store->replace(whole, "[", {}));
+    return [store, whole] { ASSERT_TRUE(store->replace(store->read({}), *whole.text, {})); };
+  }
   /// Returns what puts the store back as it is now.
   std::function<void()> snapshot() const {
     const Stores stores = open_stores(folder.path(), settings);
@@ -99,62 +111,95 @@ TEST(TurnBookTest, KeepsTheOperatorsWordsButNotTheFlagsOfRelease070) {
   Turn& turn = book.turns.at(0);
   EXPECT_EQ(turn, (Turn{3, 0xAB}));
   turn.pages = {UINT64_MAX, 0, 1};
+  turn.unheard = {0, 3, 4, 399};
   turn.refused[1] = 9;
   turn.accept();
   turn.adopt(1, 7);
   EXPECT_EQ(TurnBook(settings, book.json(settings)), book);
 }
 
-TEST_P(TurnsTest, AHostThatServedUnenteredAndHasRebootedRetiresNobody) {
-  const NodeId server = NodeId::server(0);
+TEST_P(TurnsTest, ANewFolderServesOnlyOnceTheStoreHasEnteredItAndThenNeedsNoStoreToStart) {
+  take_a_turn();
+  const auto bring_back = take_store_away();
+  std::optional<Player> server(std::in_place, settings, folder, kServer, 1, true);
+  server->hear_and_look();
+  EXPECT_FALSE(server->known_map.is_folder_entered());
+  EXPECT_THAT(server->log, HasSubstr("folder is new, so it serves no site until"));
+  bring_back();
+  server->look();
+  EXPECT_TRUE(server->known_map.is_folder_entered());
+  take_store_away();
+  EXPECT_TRUE(server.emplace(settings, folder, kServer, 1, true).known_map.is_folder_entered());
+  EXPECT_FALSE(server.emplace(settings, folder, kServer, 2, true).known_map.is_folder_entered());
+}
+
+TEST_P(TurnsTest, AHostThatHasServedHoweverBrieflyRetiresNobody) {
+  take_a_turn();
   {
-    Player old(settings, folder, server, 1, true);
-    old.known_map.note_own_start({.start = {1, 1}, .began = 10, .said_at = 15, .has_served = true});
+    Player old(settings, folder, kServer, 1);
     old.look();
+    ASSERT_FALSE(old.known_map.is_folder_entered());
+    old.hear_and_look();
+    ASSERT_TRUE(old.known_map.is_folder_entered());
   }
-  Player present(settings, folder, server, 2);
-  present.known_map.note_own_start({.start = {2, 2}, .began = 20, .said_at = 20});
+  Player present(settings, folder, kServer, 2);
   present.hear_and_look();
-  Player old(settings, folder, server, 1, true);
-  old.known_map.note_own_start({.start = {3, 3}, .began = 30, .said_at = 30});
+  Player old(settings, folder, kServer, 1);
   old.hear_and_look();
+  present.hear_and_look();
   EXPECT_TRUE(old.is_retired());
   EXPECT_FALSE(present.is_retired());
 }
 
-TEST_P(TurnsTest, AHostThatRanOnlyBrieflyAndUnenteredRetiresNobody) {
-  const NodeId server = NodeId::server(0);
-  {
-    Player old(settings, folder, server, 1, true);
-    old.known_map.note_own_start({.start = {1, 1}, .began = 10, .said_at = 15});
-    old.look();
+TEST_P(TurnsTest, AFolderWithNoIdIsNewAtEachStart) {
+  take_a_turn();
+  for (const Life life : {1, 2}) {
+    Player server(settings, folder, kServer, 0, true);
+    server.hear_and_look();
+    EXPECT_FALSE(server.known_map.is_folder_entered());
+    server.known_map.note_own_start({{life, life}});
+    server.hear_and_look();
+    EXPECT_TRUE(server.known_map.is_folder_entered());
   }
-  Player present(settings, folder, server, 2);
-  present.known_map.note_own_start({.start = {2, 2}, .began = 20, .said_at = 20});
-  present.hear_and_look();
-  Player old(settings, folder, server, 1, true);
-  old.known_map.note_own_start({.start = {3, 3}, .began = 30, .said_at = 30});
-  old.hear_and_look();
-  present.hear_and_look();
-  const test::OpenBug open_bug("H2502");
-  EXPECT_FALSE(present.is_retired());
+}
+
+TEST_P(TurnsTest, AStoreThatNoUpperNodeUsesEntersNoServerWhichSaysSo) {
+  Player server(settings, folder, kServer, 1);
+  server.hear_and_look();
+  EXPECT_EQ(server.log, "");
+  server.known_map.expect_turn(0);
+  server.hear_and_look();
+  EXPECT_FALSE(server.known_map.is_folder_entered());
+  EXPECT_THAT(server.log, HasSubstr("the upper node of site-0 uses another store"));
 }
 
 TEST_P(TurnsTest, AHostWhoseClockIsBehindStillReplacesAnother) {
-  Player old(settings, folder, NodeId::server(0), 1);
-  old.known_map.note_own_start({.start = {1, 9}, .began = millis(9000), .said_at = millis(9000)});
+  take_a_turn();
+  Player old(settings, folder, kServer, 1);
+  old.known_map.note_own_start({{1, 9}});
   old.hear_and_look();
-  Player fresh(settings, folder, NodeId::server(0), 2);
-  fresh.known_map.note_own_start({.start = {2, 1}, .began = 0, .said_at = 0});
+  Player fresh(settings, folder, kServer, 2);
+  fresh.known_map.note_own_start({{2, 1}});
   fresh.hear_and_look();
   EXPECT_TRUE(old.is_retired());
   EXPECT_FALSE(fresh.is_retired());
 }
 
+TEST(TurnBookTest, AnAdvanceOutranksEveryStartAlsoOneThatTheStoreNeverHad) {
+  const protocol::Settings settings;
+  TurnBook book;
+  book.servers[0].start = {7, 5'000'000};
+  book.outrank_starts(2, std::chrono::seconds(1000));
+  const node::Starts starts = TurnBook(settings, book.json(settings)).starts();
+  EXPECT_TRUE(starts.at(0).outranks({7, 5'000'003}));
+  EXPECT_TRUE(starts.at(1).outranks({8, 1003}));
+}
+
 TEST_P(TurnsTest, AServerThatCrashesInALoopEntersItsStartOnlyIfItMust) {
+  take_a_turn();
   const auto is_entered = [&](Life life, bool is_awaited) {
     Player server(settings, folder, NodeId::server(0), 1);
-    server.known_map.note_own_start({{life, life}, is_awaited, 0});
+    server.known_map.note_own_start({{life, life}, is_awaited});
     server.hear_and_look();
     return server.known_map.warrants()->starts == node::Starts{{0, {life, life}}};
   };
@@ -179,6 +224,7 @@ TEST_P(TurnsTest, DamagedTurnsAreNeverTakenForNone) {
 }
 
 TEST_P(TurnsTest, AServersNewFolderRetiresTheLastForGoodOnceItHearsItsPeers) {
+  take_a_turn();
   Player old(settings, folder, kServer, 11);
   old.hear_and_look();
   Player fresh(settings, folder, kServer, 12);
@@ -195,6 +241,7 @@ TEST_P(TurnsTest, AServersNewFolderRetiresTheLastForGoodOnceItHearsItsPeers) {
 }
 
 TEST_P(TurnsTest, AServerWithNoIdRetiresNobody) {
+  take_a_turn();
   Player old(settings, folder, kServer, 11);
   old.hear_and_look();
   Player unsaved(settings, folder, kServer, 0);
@@ -204,6 +251,7 @@ TEST_P(TurnsTest, AServerWithNoIdRetiresNobody) {
 }
 
 TEST_P(TurnsTest, ARetiredServerReportsNoDrainAndIsNotCalledBack) {
+  take_a_turn();
   Player old(settings, folder, kServer, 11);
   old.hear_and_look();
   Player(settings, folder, kServer, 12).hear_and_look();
@@ -227,6 +275,7 @@ TEST_P(TurnsTest, AnUpperNodeRetiresItsSitesFoldersAndNeverTakesOneBack) {
 }
 
 TEST_P(TurnsTest, ARestoredStoreIsToldAgainWhichFolderHasAPlace) {
+  take_a_turn();
   Player upper(settings, folder, kUpper);
   const auto restore = snapshot();
   Player(settings, folder, kServer, 11).hear_and_look();
@@ -256,6 +305,7 @@ TEST_P(TurnsTest, ARestoredStoreIsToldAgainWhichAreRetiredEvenAfterARestart) {
 }
 
 TEST_P(TurnsTest, AReplacementBetweenTwoReadsIsNotTakenBackAfterARestore) {
+  take_a_turn();
   Player(settings, folder, kServer, 11).hear_and_look();
   const auto restore = snapshot();
   TurnKeeper keeper(settings, open_stores(folder.path(), settings));
@@ -269,6 +319,7 @@ TEST_P(TurnsTest, AReplacementBetweenTwoReadsIsNotTakenBackAfterARestore) {
 }
 
 TEST_P(TurnsTest, AServerTellsARestoredStoreWhomItReplaced) {
+  take_a_turn();
   const auto restore = snapshot();
   Player(settings, folder, kServer, 11).hear_and_look();
   Player fresh(settings, folder, kServer, 12);

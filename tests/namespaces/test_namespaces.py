@@ -67,7 +67,7 @@ def set_mtu(mtu: int, nodes: list[str] = NODES) -> None:
 
 
 def total(counter: str, kind: str = "*") -> int:
-    lives = [json.loads(file.read_text()) for file in Path().glob(f"{kind}-*/facts/*.json")]
+    lives = [json.loads(file.read_text()) for file in Path().glob(f"pool/facts/{kind}-*.json")]
     return sum(life["counters"][counter] for life in lives)
 
 
@@ -117,7 +117,9 @@ class Pool(unittest.TestCase):
     def start(self, node: str) -> None:
         kind, number = node.split("-")
         first = int(number) * (self.sites_per_host if kind == "site" else 1)
-        command = [RANPOOL, kind, str(self.folder / node), str(first), "--keys", str(self.folder / "keys")]
+        # The hosts share the folder, which is their store.
+        command = [RANPOOL, kind, str(self.folder / "pool"), str(first), "--keys", str(self.folder / "keys")]
+        command += ["--state", str(self.folder / node)]
         with open(self.folder / f"{node}.log", "a") as log:
             self.processes[node] = subprocess.Popen(
                 ["ip", "netns", "exec", node, *command, *self.arguments(node)], stderr=log
@@ -134,8 +136,6 @@ class Pool(unittest.TestCase):
             f"--sites {hosts('site')} --uppers {hosts('upper')} --no-switch --start-at {epoch} "
             f"--set sites={2 * self.sites_per_host} {options}"
         )
-        for node in NODES:
-            run(f"cp -r pool {node}")
         return epoch
 
     def expect_refusal(self, node: str, cause: str) -> None:
@@ -155,7 +155,7 @@ class Pool(unittest.TestCase):
         epoch = self.configure(options)
         for node in NODES:
             self.start(node)
-        run(f"{RANPOOL} pool init upper-0")
+        run(f"{RANPOOL} pool init pool")
         time.sleep(max(0, epoch + DURATION_S / 4 * TIME_SCALE - time.time()))
         self.processes["server-0"].kill()
         self.processes["server-0"].wait()
@@ -166,7 +166,7 @@ class Pool(unittest.TestCase):
             process.send_signal(signal.SIGTERM)
         self.assertEqual([process.wait() for process in self.processes.values()], [0] * len(NODES))
 
-        run(f"{RANPOOL} gather --out run {' '.join(NODES)}")
+        run(f"{RANPOOL} gather --out run pool")
         summary = run(f"{RANPOOL} check run || [ $? = 1 ]")
         report = json.loads(Path("run/report.json").read_text())
         for promise in ["one_outcome", "two_copies", "in_order", "downlink"]:

@@ -398,12 +398,11 @@ TEST(Search, ASettledEndIsFinalThoughEachServerHasTwoHosts) {
 }
 
 TEST(Search, AnAcceptCoversNoLaterAckOfAReplacedPool) {
-  const std::optional<Failure> failure = first_failure("open/replaced-pool-serves-on.yaml", 0, 1);
-  if (failure) {
-    EXPECT_EQ(failure->headline, "lost a block in silence");
-  }
-  const test::OpenBug open_bug("W415");
-  EXPECT_FALSE(failure);
+  expect_none_fails("replaced-pool-serves-on.yaml", 0, 1);
+}
+
+TEST(Search, AReplacedUpperNodeBesideTwoOfFiveServersGetsNoAckAfterAnAccept) {
+  expect_none_fails("replaced-minority-serves-on.yaml", 0, 1);
 }
 
 /// Only that symptom counts as the bug, so that its mark hides no other failure.
@@ -421,8 +420,7 @@ TEST(Search, AUserThatHasLeftIsEndedAfterCutsRebootsAndRemovals) {
 }
 
 TEST(Search, AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded) {
-  expect_open("W415", "replaced-node-has-ended-a-clones-user.yaml",
-              "handed over a block after a settled end");
+  expect_none_fails("replaced-node-has-ended-a-clones-user.yaml", 0, 1);
 }
 
 TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) {

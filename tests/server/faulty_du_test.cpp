@@ -47,8 +47,7 @@ TEST_F(FaultyDu, LeavesWarrantsForItsSitesNextHost) {
 TEST_F(FaultyDu, DoesNotKeepItsSitesNextHostFromBeingRemoved) {
   fake::Host host;
   protocol::Context context(stage.settings, kOwner, host, 1 << 20, 0);
-  Relayer relayer(context);
-  Warrants warrants(context, relayer);
+  Warrants warrants(context);
   warrants.on_permit({0, 2, UINT32_MAX});
   warrants.on_permit({0, 4, 0});
   warrants.on_plan(0, 7, {.number = 4});

@@ -153,8 +153,8 @@ void check_map_event(const Event& event, const Values& values) {
     values.at("change").fail("a move needs `to`, an upper node");
   if (event.change != Event::Change::kMove && values.contains("to"))
     values.at("to").fail("only `change: move` has this");
-  if (event.force && event.change != Event::Change::kRemove)
-    values.at("force").fail("only `change: remove` can be forced");
+  if (event.force && event.change != Event::Change::kRemove && event.change != Event::Change::kAccept)
+    values.at("force").fail("only `change: remove` and `accept` can be forced");
   if (event.change == Event::Change::kSpare && event.start != 0)
     values.at("at_s").fail("a spare is out from the start, so this must be 0");
 }

@@ -181,8 +181,9 @@ class LedgerDraw : StoryDraw {
     dice_.chance(0.7) ? lose_the_site() : restore_upper();
     // A doubt pages after a second.
     at_ += dice_.chance(0.6) ? between(millis(1000), millis(1200)) : outage();
+    // No host has been replaced yet, so the operator can say that no old one runs.
     for (int left = dice_.pick({1, 2}); left > 0; --left, at_ += downtime())
-      change(Event::Change::kAccept, at_);
+      change(Event::Change::kAccept, at_, true);
   }
   void adopt_for_nothing() {
     for (int left = dice_.pick({1, 2}); left > 0; --left, at_ += downtime())

@@ -86,6 +86,7 @@ void Machine::reboot(const StateFolder& found) {
   air_clock_.forget();
   if (found.folder != 0) folder_ = found.folder;
   if (found.configuration) world_.map.put_back(*found.configuration);
+  if (found.known_folders) world_.map.put_back(*found.known_folders);
   if (found.spool) disk_.put_back(*found.spool);
   after_reboot(world_.scenario, id_, surviving_);
 }

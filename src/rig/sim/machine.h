@@ -35,9 +35,10 @@ class Machine : public Actor, public Process, protected node::Host {
   /// What a host finds on its disk after a reboot.
   struct StateFolder {
     Life life = 0;
-    std::optional<ModelledDisk::Files> spool{};    ///< empty leaves the spool as it is
-    node::FolderId folder = 0;                     ///< 0 leaves its id as it is
-    std::optional<std::uint32_t> configuration{};  ///< its version; empty leaves it as it is
+    std::optional<ModelledDisk::Files> spool{};                 ///< empty leaves the spool as it is
+    node::FolderId folder = 0;                                  ///< 0 leaves its id as it is
+    std::optional<std::uint32_t> configuration{};               ///< its version; empty leaves it as it is
+    std::optional<std::vector<MapLog::Entry>> known_folders{};  ///< the same
   };
 
   Machine(const World& world, NodeId id);
@@ -48,7 +49,9 @@ class Machine : public Actor, public Process, protected node::Host {
   void resume() override;
   /// Steps its host's clock.
   void shift_clock(Nanos by);
-  StateFolder state_folder() const { return {life_, disk_.snapshot(), folder_, world_.map.saved_version()}; }
+  StateFolder state_folder() const {
+    return {life_, disk_.snapshot(), folder_, world_.map.saved_version(), world_.map.known_folders()};
+  }
   /// For a dead machine: its host comes back with this.
   void reboot(const StateFolder& found);
   /// The first life, on its own lane: making thousands of nodes takes seconds.

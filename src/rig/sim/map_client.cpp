@@ -43,6 +43,7 @@ MapClient::MapClient(const Scenario& scenario, NodeId id, MapLog& log, Lane& lan
   const auto now = [&lane] { return lane.now(); };
   stores_ = {std::make_shared<ModelledStore>(log.entries, now, map_faults(scenario, id, true)),
              std::make_shared<ModelledStore>(log.turns, now, map_faults(scenario, id, false))};
+  if (id.kind() == NodeKind::kServer) stores_.folders = std::make_shared<ModelledStore>(known_folders_, now);
 }
 
 void MapClient::start(node::Counters& counters, node::FolderId folder) {

@@ -56,6 +56,9 @@ class MapClient final : private Actor {
   /// The version of the configuration that its folder has, and that its next process starts with.
   std::uint32_t saved_version() const { return saved_; }
   void put_back(std::uint32_t version) { saved_ = version; }
+  /// What a server's folder has as NODE.folders.
+  const std::vector<MapLog::Entry>& known_folders() const { return known_folders_; }
+  void put_back(const std::vector<MapLog::Entry>& known_folders) { known_folders_ = known_folders; }
   const protocol::Settings& settings_at_start() const { return *settings_; }
   void look() { follower_->look({}); }
   bool has_started() const { return follower_.has_value(); }
@@ -75,6 +78,7 @@ class MapClient final : private Actor {
   Lane& lane_;
   std::function<void()> on_wish_;
   bool has_wish_ = false;
+  std::vector<MapLog::Entry> known_folders_;
   membership::Stores stores_;
   std::optional<node::Turns> turns_;
   std::map<NodeId, node::Duty> duties_;

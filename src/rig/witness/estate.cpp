@@ -199,7 +199,7 @@ void Estate::give_word(const Event& event) {
       if (std::ranges::count(event.nodes, NodeId::site(site)) == 0) continue;
       if (event.change == Event::Change::kAdopt) {
         turn.adopt(book.upper_of(site, scenario_.settings), ++adoptions_);
-      } else if (turn.pages != node::PageNames{}) {
+      } else if (turn.pages != node::PageNames{} && (event.force || !turn.awaits_power_off())) {
         turn.accept();
         const auto& kept = host(NodeId::upper(scenario_.settings.upper_of_site(site))).storage()->blocks;
         for (const auto& [block, ack] : record_.acked) {

@@ -41,7 +41,6 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
   context_.now = now;
   const NodeId from = datagram.envelope.from;
   if (is_silent() || !context_.accepts(datagram)) return;
-  liveness_.note_reached(context_, datagram);
   const auto on_hello = [&](const Hello& hello) {
     if (!liveness_.hear(datagram, now)) {
       // Only a shard has heard the newer start, and a server that counts as down sends shards nothing to
@@ -192,10 +191,7 @@ Nanos Heartbeats::on_time(Nanos now) {
     liveness_.meet(context_.settings, later->placement);
   }
   overhead_.store(context_.host.overhead_time(), std::memory_order_relaxed);
-  if (is_silent()) {
-    liveness_.expect_silence();
-    return now + kLongestNap;
-  }
+  if (is_silent()) return now + kLongestNap;
   update();
   const Nanos watch_due = watch();
   update();

@@ -96,20 +96,6 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   return true;
 }
 
-void Liveness::note_reached(protocol::Context& context, const node::Datagram& datagram) {
-  const Nanos arrived = context.steady(datagram.arrived);
-  const Nanos last = reached_;
-  // Seldom, since all shards read it.
-  if (!datagram.envelope.is_fresh || arrived < last + kSlotTime) return;
-  // Starting another takes wall time, and peers that are there speak far more often than either span.
-  const Nanos cut_off = std::max(millis(20), static_cast<Nanos>(millis(100) / settings_.time_scale));
-  if (last != kLongAgo && arrived > last + cut_off) {
-    context.host.raise_life(context.host.life() + 1);
-    context.count(node::Counter::lives_raised);
-  }
-  reached_ = arrived;
-}
-
 void Liveness::on_hello(NodeId server, const protocol::Hello& hello) {
   change(peer(server), [&](State& state) {
     state.hears_me = hello.hears_you;

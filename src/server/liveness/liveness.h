@@ -56,12 +56,6 @@ class Liveness {
   /// Returns whether to read the datagram: not if it is from a life known to be dead.
   bool hear(const node::Datagram& datagram, Nanos now);
   void on_hello(NodeId server, const protocol::Hello& hello);
-  /// For any datagram that is accepted, before it is read. While fresh ones come, no other process has this
-  /// server's address. After a long silence one may have served in its place, so it takes a new life, and is
-  /// no witness for that time.
-  void note_reached(protocol::Context& context, const node::Datagram& datagram);
-  /// Nobody talks to a server that is starting or has left, and no new block rests on it.
-  void expect_silence() { reached_ = kLongAgo; }
   /// These do nothing if the server has been heard after `since`. They return whether anything changed.
   bool suspect(NodeId server, Nanos since);
   bool lose(NodeId server, Nanos since);
@@ -142,7 +136,6 @@ class Liveness {
   std::atomic<std::size_t> contact_count_ = 0;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<Nanos> lagged_ = kLongAgo;
-  std::atomic<Nanos> reached_ = kLongAgo;  ///< as Context::steady gives it
   std::atomic<std::uint8_t> sickness_ = 0;
   std::atomic<int> load_ = 0;
   alignas(64) mutable SpinLock lock_;

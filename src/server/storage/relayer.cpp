@@ -204,6 +204,8 @@ void Relayer::for_each_upper(bool has_spare_time, Speak speak) {
 }
 
 void Relayer::speak_of_blocks(Upper& upper) {
+  // One that only had nothing to say has been asked to speak, and gets time to answer.
+  if (is_silent(upper) && context_.now <= upper.heard + 2 * kUpperSilence) return;
   if (is_silent(upper)) return try_one(upper);
   repeat(upper, upper.wanted);
   repeat(upper, upper.forgotten);

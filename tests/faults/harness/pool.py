@@ -298,8 +298,13 @@ class Pool:
         self._flag_turns("adopt", nodes, *(["--empty"] if empty else []))
 
     def accept(self, *nodes: Node) -> None:
-        """Accepts a loss that cannot be ruled out, or a ledger that went back."""
-        self._flag_turns("accept", nodes)
+        """Accepts a loss that cannot be ruled out, or a ledger that went back.
+
+        The operator knows whether a host that was replaced still runs.
+        """
+        current = self.servers + self.sites + self.uppers
+        powered_off = not any(node.is_running for node in self.nodes if node not in current)
+        self._flag_turns("accept", nodes, *(["--powered-off"] if powered_off else []))
 
     def start_adopting(self) -> bool:
         """Starts the upper node. Returns whether it found its ledgers stale, and they were adopted."""

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "live/address_book.h"
+#include "membership/etcd_server.h"
 #include "rig/operate/operator.h"
 #include "support/running_time.h"
 
@@ -12,6 +13,8 @@ class ByHandTest : public OperatorTest {
  protected:
   /// Every node on `localhost`, at a port that `sockets` holds until the node starts.
   void configure(const Words& more = {}, int sites = 2) {
+    // Its start takes a while, which must not come out of the time until slot 0.
+    store.emplace();
     ASSERT_EQ(run({"ranpool", "keygen", "--out", path("keys"), "--sites", std::to_string(sites)}), 0)
         << text();
     Words words = {"ranpool", "configure", scenario, "--out", path("pool"), "--set", kTimeScale,
@@ -46,10 +49,16 @@ class ByHandTest : public OperatorTest {
     }));
   }
 
-  /// On a machine of its own, as far as its files go.
+  /// Gives it a machine of its own, as far as its files go. All have one store.
+  void install(NodeId node) {
+    if (std::filesystem::exists(path(node.name()))) return;
+    std::filesystem::copy(path("pool"), path(node.name()));
+    if (!std::filesystem::exists(path("pool/etcd.yaml"))) store->write_config(folder, node.name() + "/");
+  }
+
   void start(NodeId node) {
     const std::string name = node.name();
-    if (!std::filesystem::exists(path(name))) std::filesystem::copy(path("pool"), path(name));
+    install(node);
     release_port(node);
     Words words = wrappers[node];
     words.insert(words.end(), {RANPOOL_PROGRAM, node.kind_name(), path(name), std::to_string(node.index()),
@@ -77,6 +86,7 @@ class ByHandTest : public OperatorTest {
 
   int start_in_s = 3;
   live::AddressBook book;
+  std::optional<membership::EtcdServer> store;  ///< unless the test gives the folder another
   std::map<NodeId, live::Socket> sockets;
   std::map<NodeId, Words> wrappers;  ///< what comes before a node's command
   std::map<NodeId, Child> children;

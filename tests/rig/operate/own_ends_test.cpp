@@ -104,7 +104,7 @@ class OwnEnds : public ByHandTest {
   void TearDown() override { stop.request_stop(); }
 
   Pool pool_of(NodeId node) {
-    if (!std::filesystem::exists(path(node.name()))) std::filesystem::copy(path("pool"), path(node.name()));
+    install(node);
     release_port(node);
     return Pool(path(node.name()));
   }

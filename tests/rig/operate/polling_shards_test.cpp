@@ -21,7 +21,7 @@ events: [{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1, for_s: 0.01}]
   const auto start_polling = [&](int index) {
     const NodeId node = NodeId::server(index);
     const std::string name = node.name();
-    if (!std::filesystem::exists(path(name))) std::filesystem::copy(path("pool"), path(name));
+    install(node);
     Child::Command server =
         command({"ranpool", "server", path(name), std::to_string(index), "--keys", path("keys"), "--poll"},
                 name + ".log");
