@@ -268,11 +268,16 @@ std::set<int> Alarm::most_unheard() const {
   int all = 0;
   for (int server = 0; server < boots_.servers(); ++server) {
     const BootTag rolled = ledger_.roll()[server];
-    if (boots_.is_idle(server) && !boots_.may_hold(server, rolled)) continue;
+    // Boots has no map before its first tick.
+    if ((boots_.is_idle(server) || boots_.now() == 0) && !boots_.may_hold(server, rolled)) continue;
     ++all;
     const bool is_replaced = (is_behind() || boots_.of(server) != rolled) &&
                              !context_.host.known_map().retired_of(NodeId::server(server)).empty();
-    if (is_replaced || boots_.silence_of(server) > Witnesses::kSilent) unheard.insert(server);
+    const bool is_silent = boots_.of(server) != 0
+                               ? boots_.silence_of(server) > Witnesses::kSilent
+                               : boots_.silence_of(server) > Witnesses::kUnheard ||
+                                     std::ranges::count(silent_at_start_, NodeId::server(server)) > 0;
+    if (is_replaced || is_silent) unheard.insert(server);
   }
   return 2 * std::ssize(unheard) > all ? unheard : std::set<int>{};
 }
@@ -295,6 +300,8 @@ void Alarm::on_unproven_ledger(const Witnesses& servers) {
   silent_for_ = unsettled_for_ = kPageAfter;
   unproven_for_ = Witnesses::kSilent + kSlotsPerLook;
   pages_.set(node::kInDoubtPage, 1, name_of_doubt(0));
+  silent_at_start_ = servers.silent;
+  pages_.set_unheard(most_unheard());
   context_.host.log(
       true,
       fmt::format("{}: a loss cannot be ruled out. Neither its memory nor enough servers can show that its "

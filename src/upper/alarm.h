@@ -81,6 +81,7 @@ class Alarm {
   const Boots& boots_;
   Census& census_;
   Warrantor& warrantor_;
+  std::vector<NodeId> silent_at_start_;  ///< as an inquiry without proof found them
   bool are_earlier_settled_ = true;
   bool is_vouched_ = false;
   Slot replaced_ = 0;  ///< as Boots::now: when the last attempts of the latest earlier run had ended
