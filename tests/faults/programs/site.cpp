@@ -63,7 +63,9 @@ class Mac final : public fapi::Site {
 
   bool will_resend(UserId place, Seq seq) const override {
     const Block& block = ues_[place % ues_.size()][seq % Ue().size()];
-    return block.is_open && block.seq == seq;
+    // One that is wider than its carrier has become will never fit.
+    return block.is_open && block.seq == seq &&
+           block.prbs <= network_.carrier_prbs[place / network_.users_per_carrier];
   }
 
   std::span<const PuschPdu> ul_tti_request(Slot slot, fapi::Ues& ues) override {
