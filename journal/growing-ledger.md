@@ -25,7 +25,7 @@ With no bound, an entry for each place and reboot is 256 kB a reboot at 4,096 pl
 The joined end also covers the skipped generations. Nobody had those, unless the ledger has gone back. So nothing is joined across them while it is behind, or over any user that the node has heard of. A copy of such a user that turns up only after the `accept` and another reboot comes as `recovered`, with no gap before it.
 
 **A wrong guess** was that this covered crashes too. A run of the same script with 70 crashes and reboots ended with 299,067 entries. If a site keeps its memory and its MAC forgets its users, they are not orphans: each leaves, with a span that lists the new run's copies of it. Five such crashes took 23,225 entries, and five reboots 9,247.
-Such a user's span is now `kIdle`, and the place's next end folds it into the one before. To end it as an orphan at once would have let a copy with no ACK, still on its way, come in doubt. Now that takes an old spool and a further restart.
+Such a user's span is now `kIdle`, and the place's next end folds it into the one before. To end it as an orphan at once would have let a copy with no ACK, still on its way, come in doubt. Now that takes an old spool and a further restart. The five crashes then took 11,670 entries. Those are two for each place, and the busy places' own.
 
 ## The search
 
@@ -49,6 +49,7 @@ All on a 32-vCPU virtual machine that other builds kept busy.
 | --- | --- | --- |
 | Real processes at stretched time: 4,096 places, 20 reboots, and then an old spool | 134 blocks came twice | None did |
 | The script that found it, with 20 crashes of the site and two of servers | Thousands came twice | 0 of 12,504 |
+| The same with 70 crashes and reboots, before `kIdle` | Not run | 0 of 22,894 |
 
 A staged upper node was started on a made-up ledger of eight places, twice for each size. The times are the process's CPU time, and include the test's own work.
 

@@ -73,8 +73,8 @@ void Handing::give_up(const Span& span) {
 }
 
 void Handing::name_gap(Span gap) {
-  // A ledger that began empty cannot tell a loss from what the application before it had.
-  const bool is_earlier = ledger_.head().behind == Head::Behind::kBeganEmpty;
+  // A ledger that is behind cannot tell a loss from a block that was given up, or counted before.
+  const bool is_earlier = ledger_.head().behind != Head::Behind::kNo;
   const auto blocks = static_cast<std::int64_t>(gap.next - gap.first);
   gap.is_missing &= !is_earlier;
   calls_.application().gap({gap.user, gap.first, gap.next}, ledger_.add(gap), context_.now);

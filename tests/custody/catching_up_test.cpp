@@ -51,7 +51,7 @@ TEST_F(CatchingUp, AnApplicationThatLostWhatItHadSyncedIsToldAndGoesOn) {
   stage.run_for(millis(20));
   EXPECT_THAT(delivered(), ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));
-  EXPECT_EQ(stage.counter(kUpper, Counter::lost_blocks), 3);
+  EXPECT_EQ(at_upper(Counter::earlier_blocks), 3);
 }
 
 TEST_F(CatchingUp, ARestoreDoesNotCountBlocksThatWereGivenUp) {
@@ -66,9 +66,10 @@ TEST_F(CatchingUp, ARestoreDoesNotCountBlocksThatWereGivenUp) {
   stage.turns[0].adopt(kUpper.index(), 1);
   stage.start(kUpper, nullptr, 1);
   stage.run_for(millis(50));
-  EXPECT_GE(at_upper(Counter::lost_blocks), 1);
-  const test::OpenBug open_bug("W2500");
-  EXPECT_EQ(at_upper(Counter::lost_blocks), 1);
+  EXPECT_EQ(application.gaps.back(), (Gap{kUser, 0, 3}));
+  EXPECT_EQ(at_upper(Counter::ledgers_behind), 1);
+  EXPECT_EQ(at_upper(Counter::earlier_blocks), 3);
+  EXPECT_EQ(at_upper(Counter::lost_blocks), 0);
 }
 
 TEST_F(CatchingUp, NothingPagesIfASiteRebootsWhileTwoServersAreOnlyCutOff) {
@@ -96,7 +97,7 @@ TEST_F(CatchingUp, WhatTheApplicationHadSyncedIsALossEvenIfItsSiteHasGoneAndLate
   stage.start(kUpper);
   stage.run_for(millis(30));
   EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));
-  EXPECT_EQ(stage.counter(kUpper, Counter::lost_blocks), 3);
+  EXPECT_EQ(at_upper(Counter::earlier_blocks), 3);
 }
 
 TEST_F(CatchingUp, ALedgerFromBeforeTheSitesRunServesOnlyOnceItIsAdoptedAndThenPages) {

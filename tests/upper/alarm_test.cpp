@@ -227,7 +227,7 @@ TEST_F(Alarm, AServerShowsThatTheApplicationHasGoneBackWhileItsSiteIsAway) {
   EXPECT_EQ(counter(Counter::ledgers_behind), 1);
   begin(kSecondRun, Phase::kFresh);
   pass(millis(20));
-  EXPECT_EQ(counter(Counter::lost_blocks), 1);
+  EXPECT_EQ(counter(Counter::earlier_blocks), 1);
 }
 
 TEST_F(Alarm, PagesInTimeOnANodeThatSkipsMostOfItsTicks) {
