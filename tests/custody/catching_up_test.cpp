@@ -1,6 +1,5 @@
 // A whole small pool, in which the ends lose what they knew.
 #include "custody/whole_pool.h"
-#include "support/open_bug.h"
 
 namespace ranpool::custody {
 namespace {
