@@ -27,7 +27,8 @@ Machine::Machine(const World& world, NodeId id)
       pages_(surviving_bytes(world.scenario, id) + 1, false),  // a server has none, and no mapping is empty
       surviving_(pages_.bytes().first(pages_.bytes().size() - 1)),
       disk_([this] { return now(); }, disk_faults(world.scenario, id),
-            mix(mix(world.scenario.seed, kDiskSeed), id.raw())) {
+            mix(mix(world.scenario.seed, kDiskSeed), id.raw()),
+            id.kind() == NodeKind::kServer && world.scenario.settings.acks_after_disk()) {
   air_clock_.set(0, 0);
 }
 
