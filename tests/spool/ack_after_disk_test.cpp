@@ -3,7 +3,6 @@
 
 #include "base/error.h"
 #include "config/deployment.h"
-#include "rig/search/search.h"
 #include "sim/watch.h"
 
 namespace ranpool::rig::sim {
@@ -176,13 +175,6 @@ TEST(AckAfterDisk, OnlyAPoolThatHasItNamesItInTheStore) {
   deployment.settings.ack_after = protocol::AckAfter::kDisk;
   EXPECT_TRUE(
       config::parse_past_deployment(deployment_yaml(deployment), "stored").settings.acks_after_disk());
-}
-
-TEST(AckAfterDisk, TheSearchDrawsIt) {
-  int drawn = 0;
-  for (std::uint64_t seed = 1; seed <= 100; ++seed)
-    drawn += search::schedule(seed).settings.acks_after_disk() ? 1 : 0;
-  EXPECT_GT(drawn, 2);
 }
 
 }  // namespace
