@@ -12,4 +12,4 @@
 
 **Test.** `sizing.Prices.AreNotGivenForASizeThatFailedWhichNamesItsCause`.
 
-**Not changed.** The search raises ports and cores one at a time, so it gives up on a size that lacks both.
+**The search.** It also gave up on a size whose refusals were for the shared link, if a few blank slots hid that a faster one helps. `faults.size_gives_a_box_its_sites_rows_of_the_trace` met that, and the search now raises the link. It still raises ports and cores one at a time, so it gives up on a size that lacks both.

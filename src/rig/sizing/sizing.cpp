@@ -288,6 +288,11 @@ class Search {
         // A crash refuses a little at any size, so there may be none with room to spare.
         verdict = judge("no reserve", size, to_the_limits());
         if (!verdict.held) larger = grown(verdict, to_the_limits());
+        // Another shortage can hide that a faster link helps, but the refusals name it.
+        if (!larger && !verdict.held && verdict.refused_for == "link") {
+          larger = size;
+          larger->gbps = to_three_digits(size.gbps * kStride);
+        }
         if (!larger) return verdict;
       }
       size = *larger;
