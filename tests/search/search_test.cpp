@@ -405,9 +405,10 @@ TEST(Search, AReplacedUpperNodeBesideTwoOfFiveServersGetsNoAckAfterAnAccept) {
   expect_none_fails("replaced-minority-serves-on.yaml", 0, 1);
 }
 
-/// Only that symptom counts as the bug, so that its mark hides no other failure.
+/// Only that symptom counts as the bug, so that its mark hides no other failure. Any change of timing changes
+/// which seeds show it.
 void expect_open(const char* bug, const std::string& file, const std::string& symptom) {
-  const std::optional<Failure> failure = first_failure("open/" + file, 0, 1);
+  const std::optional<Failure> failure = first_failure("open/" + file, 0, 24);
   if (failure) {
     EXPECT_EQ(failure->headline, symptom);
   }
