@@ -22,6 +22,8 @@
 
 Only the operator can tell B from C. So the upper node shows in the store which servers are silent or were replaced, if they are most. `ranpool pool accept` then refuses, names them, and goes on only with `--powered-off`.
 
-**What the refusal cannot see.** A host that is replaced under the same folder id, as on a shared folder, passes for a restart. A server that was ever replaced counts as replaced whenever it has restarted, which can refuse needlessly. The count is of the servers that the new node knows, so servers that are added during the cut can hide an old majority.
+**What the refusal cannot see.** A host that is replaced under the same folder id, as on a shared folder, passes for a restart. A server that was ever replaced counts as replaced whenever it has restarted, which can refuse needlessly.
+
+**A wrong first version** counted all servers of the new node's map. A model that checked it added one spare during the cut, and `accept` went through. The old side counts by an old map, so only servers that every map has had in service now count against the unheard. In a pool whose servers have all been added or drained at some time, any two unheard domains thus need the flag.
 
 **Test.** `search.Search.AReplacedUpperNodeBesideTwoOfFiveServersGetsNoAckAfterAnAccept`, `AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded`, `custody.LeasesOfFourServers.*` and `tests/faults/test_replaced_side.py`. `search.Search.AnAcceptCoversNoLaterAckOfAReplacedPool` has its old schedule and verdict: the `accept` is refused, and the page stands. With `force: true` that schedule loses 178 blocks with no page, which is the false word that the guarantees exclude. The earlier cases have `search.Search.ASettledEndIsFinalThoughEachServerHasTwoHosts`, `search.Seeds/ReplacedNodesServeEachOther.*`, and `former-boot-*` and `users-of-another-ledger-*` in `tests/search/fixed`.

@@ -262,24 +262,30 @@ Witnesses Alarm::witnesses() const {
   return Witnesses::by_greetings(context_.settings, ledger_.roll(), boots_);
 }
 
-// A ledger that is behind may have taken its roll from the new hosts.
+// An old upper node counts by an old map, so only a server that every map has had in service is counted
+// against the unheard. A ledger that is behind may have taken its roll from the new hosts.
 std::set<int> Alarm::most_unheard() const {
   std::set<int> unheard;
-  int all = 0;
+  protocol::Spread spread(context_.settings);
+  int others = 0;
   for (int server = 0; server < boots_.servers(); ++server) {
     const BootTag rolled = ledger_.roll()[server];
     // Boots has no map before its first tick.
     if ((boots_.is_idle(server) || boots_.now() == 0) && !boots_.may_hold(server, rolled)) continue;
-    ++all;
     const bool is_replaced = (is_behind() || boots_.of(server) != rolled) &&
                              !context_.host.known_map().retired_of(NodeId::server(server)).empty();
     const bool is_silent = boots_.of(server) != 0
                                ? boots_.silence_of(server) > Witnesses::kSilent
                                : boots_.silence_of(server) > Witnesses::kUnheard ||
                                      std::ranges::count(silent_at_start_, NodeId::server(server)) > 0;
-    if (is_replaced || is_silent) unheard.insert(server);
+    if (is_replaced || is_silent) {
+      unheard.insert(server);
+      spread.add(NodeId::server(server));
+    } else if (boots_.members().of(NodeId::server(server)) == node::Members::Term{}) {
+      ++others;
+    }
   }
-  return 2 * std::ssize(unheard) > all ? unheard : std::set<int>{};
+  return spread.has_two_domains() && std::ssize(unheard) > others ? unheard : std::set<int>{};
 }
 
 void Alarm::count_time(Slot silence) {

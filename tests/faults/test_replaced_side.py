@@ -9,9 +9,9 @@ def cut_off(pool: Pool, side: list[Node]) -> None:
 
 
 class ReplacedSide(FaultTest):
-    def leave_behind_a_cut(self, servers: int, cut_servers: int) -> Pool:
+    def leave_behind_a_cut(self, servers: int, cut_servers: int, spares: int = 0) -> Pool:
         """The upper node is replaced from a copy of its ledger, at another address, and pages."""
-        pool = self.serving(Pool(servers=servers, etcd=True))
+        pool = self.serving(Pool(servers=servers + spares, spare_servers=spares, etcd=True))
         old = pool.upper
         pool.site.turn(load=0.05)
         side = [pool.site, old, *pool.servers[:cut_servers]]
@@ -23,7 +23,7 @@ class ReplacedSide(FaultTest):
         for folder in {node.folder for node in pool.nodes if node not in side}:
             book = folder / "network.yaml"
             book.write_text(book.read_text().replace(old.address, new.address))
-        for server in pool.servers[cut_servers:]:
+        for server in pool.servers[cut_servers:servers]:
             pool.kill(server)
             pool.start(server)
         pool.start(new)
@@ -48,3 +48,12 @@ class ReplacedSide(FaultTest):
         pool.power_off(*(node for node in pool.nodes if node not in (pool.upper, pool.servers[2])))
         pool.command("accept", "--powered-off")
         pool.expect("the page clears", lambda: not pool.upper.metric("runs_in_doubt"))
+
+    def test_spare_that_joins_during_the_cut_lifts_no_refusal_of_accept(self) -> None:
+        pool = self.leave_behind_a_cut(servers=3, cut_servers=2, spares=1)
+        spare = pool.servers[3]
+        pool.add(spare)
+        pool.start(spare)
+        pool.until_map_is_read(pool.upper, spare)
+        pool.allow(0.4)
+        self.assertEqual(pool.command("accept", check=False).status, 2)
