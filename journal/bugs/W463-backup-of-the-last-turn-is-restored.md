@@ -8,7 +8,7 @@
 
 **Cause.** The store tells ledgers apart only by their turn. A node takes one at an event, such as its own start or a site's, so a backup of any age can have the latest. 0.7.1 asked the servers what they had freed, but took 10 or 100 ms of silence for a yes, and so it did an answer from servers that had restarted.
 
-**Fix.** [The inquiry](../inquiry.md) passes only on proof, from enough servers or from the site's intact memory. With none it pages before `resume`: after a second, or as soon as all have answered in vain.
+**Fix.** [The inquiry](../inquiry.md) passes only on proof, from enough servers or from the site's intact memory. With none it pages before `resume`: after a second, or 10 ms after the last answer if the site has answered in vain.
 
 **Why it pages, and does not refuse.** In history A a pool loses power just after a backup. In B it serves a moment longer, loses power, and the backup is restored. Nothing but the application's storage was written in that moment, since nothing else may be on the uplink's path. So the next start sees the same in both, and to refuse B is to need an `adopt` after each power cut. A loss is not ruled out in either, and that pages anyway.
 

@@ -81,11 +81,6 @@ bool Inquiry::has_all_servers() const {
                               [&](int server) { return owes_answer(server); });
 }
 
-bool Inquiry::has_open_earlier_run() const {
-  return std::ranges::any_of(
-      ledger_.runs(), [&](const Run& run) { return !run.is_settled && run.id != ledger_.head().present; });
-}
-
 bool Inquiry::is_site_removed() const {
   return context_.host.known_map().members().of(NodeId::site(ledger_.site())).is_out;
 }
@@ -118,8 +113,8 @@ void Inquiry::judge() {
   if (Head head = ledger_.head(); std::exchange(head.doubted, static_cast<std::uint8_t>(doubted)) < doubted)
     ledger_.set_head(head);
   const bool has_site = site_.next == places();
-  // Servers that the last life was still waiting for must not keep a rebooted site's new users waiting.
-  const bool is_hopeless = has_site && (has_all || (has_waited && has_open_earlier_run()));
+  // Silent servers must not keep a rebooted site's new users waiting. The page ends if they answer later.
+  const bool is_hopeless = has_site && has_waited;
   const bool is_overdue = has_waited && ticks_ > 2 * kAfterAnAnswer &&
                           (doubted == kDoubtToPage || (has_all && is_site_removed()));
   if (is_hopeless || is_overdue) {

@@ -74,7 +74,6 @@ class Inquiry {
   std::uint32_t places() const { return ledger_.end_user() - ledger_.first_user(); }
   bool owes_answer(int server) const { return roll_[server] != 0 && servers_[server].next < places(); }
   bool has_all_servers() const;
-  bool has_open_earlier_run() const;
   bool is_site_removed() const;
   protocol::AskFreed question(std::uint32_t first) const;
   void ask_site();
