@@ -22,7 +22,7 @@ With no proof the node raises `RanpoolLossNotRuledOut`, and then goes on. It doe
 
 The first version waited the whole second in two more cases, and failed three tests that hold a start to 10, 60 and 150 ms. In two of them a site had rebooted beside a split, and the upper node's last life was still waiting for those servers. In the third the site had been removed, and all servers had restarted. Both cases now page after about 20 ms. To page early for every rebooted site would have made a short stall of two servers page.
 
-The second version still waited that second if the site had answered from a new memory, while a server was silent. That kept the site's new users waiting, and 9 of 800 fresh schedules of the other kinds than `ledger` failed for it, as did five tests. Now the node pages 10 ms after the servers' last answer whenever the site has answered in vain. The page ends if the silent servers then give their proof. None of 1,200 schedules failed after that.
+The second version still waited that second if the site had answered from a new memory, while a server was silent. That kept the site's new users waiting, and 9 of 800 fresh schedules of the other kinds than `ledger` failed for it, as did five tests. Now the node pages 10 ms after the servers' last answer whenever the site has answered in vain. The page ends if the silent servers then give their proof. The price is the one just named: a stall of two servers, while both the upper node and the site start, pages for a moment. None of 1,200 schedules failed after that.
 
 **It needs no page of its own.** No proof means an unsettled run, too few witnesses, and no site that vouches. That is just when the alarm pages after a second. So only the order has changed, and the page ends as it always did.
 

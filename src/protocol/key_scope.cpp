@@ -8,6 +8,7 @@
 #include "protocol/outbox.h"
 #include "protocol/petition_messages.h"
 #include "protocol/revocation_messages.h"
+#include "protocol/roll_messages.h"
 
 namespace ranpool::protocol {
 namespace {
@@ -51,6 +52,9 @@ bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper, 
         return are_all_of<Census>(site, settings, payload) && are_released(&Census::warrant, payload, now);
       case AskFreed::kType:
         return are_all_of<AskFreed>(site, settings, payload);
+      case RollAnswer::kType:
+        return for_each_entry<RollAnswer>(payload,
+                                          [&](const auto& answer) { return answer.asked.site == site; });
       // Their readers know who has the master.
       case Hello::kType:
       case Petition::kType:

@@ -75,6 +75,15 @@ class DuKeys(FaultTest):
             self.assertEqual((rejected(node), node.metric("bad_messages_total")), (0, 0), node)
         pool.judge()
 
+    def test_dus_confirm_a_servers_readiness_and_its_drain(self) -> None:
+        pool = self.of_dus()
+        pool.expect("all are ready", lambda: all(one.get("/readyz")[0] == 200 for one in pool.servers))
+        pool.drain(pool.servers[0])
+        self.assertEqual([server.metric("bad_messages_total") for server in pool.servers], [0, 0, 0])
+        pool.stop(pool.servers[0])
+        pool.expect_service()
+        pool.judge()
+
     def test_dus_follow_a_server_that_has_forgotten_its_lives(self) -> None:
         pool = self.of_dus()
         server = pool.servers[0]
