@@ -162,13 +162,15 @@ class Player {
       require(sent, "an attempt was acknowledged before it was sent");
       ++successes_;
     }
-    // Only the plan made after the last stall is still open.
+    // Only the plans made after the last stall are still open: the newest, and any whose slot has not begun.
     const Slot last = slot_at(now_) + stage_.settings.plan_lead_slots;
+    const Slot first = std::min(slot_at(now_) + 1, last);
     cell.before_plan = nullptr;
     const std::size_t planned = cell.planned;
-    const auto earlier =
-        std::ranges::count_if(cell.ended, [&](const auto& ended) { return ended.block.pusch.slot != last; });
-    require(earlier + cell.plan(last).size() == planned, "an attempt never ended");
+    std::size_t ended_or_open =
+        std::ranges::count_if(cell.ended, [&](const auto& ended) { return ended.block.pusch.slot < first; });
+    for (Slot slot = first; slot <= last; ++slot) ended_or_open += cell.plan(slot).size();
+    require(ended_or_open == planned, "an attempt never ended");
   }
 
   bool may_be_orphan(const User& user) {
