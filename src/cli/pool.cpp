@@ -236,13 +236,14 @@ void move_sites(const Options& options) {
   });
   const auto end = Clock::now() + std::chrono::duration<double>(options.wait_s.value_or(0));
   membership::TurnBook book = before;
-  // A node enters itself before it has seen the ledger, and takes a turn after.
+  // A node enters itself before it has seen the ledger, and takes a turn after. A site that the operator has
+  // yet to create has neither.
   const auto has_moved = [&](NodeId site) {
     const auto turn_in = [&](const membership::TurnBook& one) {
       return one.turns.contains(site.index()) ? one.turns.at(site.index()) : node::Turn{};
     };
     return book.upper_of(site.index(), pool.settings) == upper.index() &&
-           (before.upper_of(site.index(), pool.settings) == upper.index() ||
+           (before.upper_of(site.index(), pool.settings) == upper.index() || turn_in(book).number == 0 ||
             turn_in(book).value != turn_in(before).value);
   };
   for (; options.wait_s && !std::ranges::all_of(sites, has_moved);

@@ -3,7 +3,7 @@
 import shutil
 
 from harness import FaultTest, Node, Pool, edit
-from harness.growth import apply, expect_all_follow, sharing, stop_all
+from harness.growth import apply, expect_all_follow, join, sharing, stop_all
 from harness.system import ROOT
 
 COULD_NOT_RUN = 3
@@ -110,6 +110,16 @@ class FirstStart(FaultTest):
         self.assertIn("Admitted", pool.command("add", f"{site.name}={site.address}").output)
         pool.start(site)
         pool.expect_service(50, site)
+        pool.judge()
+
+    def test_spare_site_moves_before_it_is_created(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, spare_sites=1)))
+        spare = pool.sites[1]
+        moved = pool.command("move", spare, pool.upper, "--wait", int(pool.patience_s), check=False)
+        self.assertIn("upper-0 has sites 0-1", moved.output)
+        pool.stop(pool.uppers[1])
+        join(pool, spare)
+        pool.expect_service(50, spare)
         pool.judge()
 
     def test_pool_that_has_served_restarts_with_the_keys_of_release_0_7_1(self) -> None:
