@@ -134,6 +134,25 @@ TEST(Sizing, JudgesRefusalsOverAllOfAStepsRunsTogether) {
   EXPECT_GE(with_refusals(2, 1.1 * kMostRefused).size.value().cores(), 200);
 }
 
+TEST(Sizing, AddsCoresThatHelpThoughTwiceAsManyPairTheServersBadly) {
+  const auto with_refusals = [](double when_doubled) {
+    const Network network;
+    Runs runs(
+        [&](const Size& size, int run) {
+          Trial trial = network.play(size, run);
+          const int cores = network.options.shapes.surviving_cores(size);
+          if (run < network.options.search_runs || (cores >= 150 && cores < 200)) return trial;
+          trial.refused = cores < 150 ? 0.15 : when_doubled;
+          trial.refused_for = {{"cores", 1}};
+          return trial;
+        },
+        2);
+    return find_size(runs, network.options).check;
+  };
+  EXPECT_TRUE(with_refusals(3 * kMostRefused).held);
+  EXPECT_FALSE(with_refusals(0.1).held) << "nothing shows that more cores help";
+}
+
 TEST(Sizing, SaysWhatNoSizeMends) {
   Runs never([](const Size&, int) -> Trial { throw InputError("impossible"); }, 2);
   const Answer none = find_size(never, {});

@@ -230,6 +230,11 @@ class Search {
     return least_rate("port", &Size::port_gbps, options_.port_gbps, size);
   }
 
+  Size with_more_cores(const Size& size, double factor) const {
+    const double kept = std::ceil(options_.shapes.surviving_cores(size) * factor);
+    return options_.shapes.keeping(static_cast<int>(kept), size);
+  }
+
   /// A step more of the first thing with much more of which the worst run is relieved and the batch holds.
   /// Nothing if there is no such thing.
   std::optional<Size> grown(const Verdict& failed, const Batch& batch) {
@@ -238,8 +243,7 @@ class Search {
       Size larger = size;
       if (gbps != 1) larger.gbps = to_three_digits(size.gbps * gbps);
       if (site_gbps != 1) larger.site_gbps = to_three_digits(size.site_gbps * site_gbps);
-      const double kept = std::ceil(options_.shapes.surviving_cores(size) * cores);
-      return cores == 1 ? larger : options_.shapes.keeping(static_cast<int>(kept), larger);
+      return cores == 1 ? larger : with_more_cores(larger, cores);
     };
     const auto with_ports = [&](double gbps) {
       Size larger = size;
@@ -265,6 +269,21 @@ class Search {
     return std::nullopt;
   }
 
+  /// Another shortage can hide that more of a thing helps, and so can the luck of one larger size, since each
+  /// size pairs the servers anew. But the refusals name the thing.
+  std::optional<Size> grown_by_cause(const Verdict& failed) {
+    Size larger = failed.size;
+    if (failed.refused_for == "link") {
+      larger.gbps = to_three_digits(larger.gbps * kStride);
+      return larger;
+    }
+    // One site that is too much for a server is refused for cores too, however many there are.
+    const auto strain_at = [&](const Size& size) { return runs_.play(size, failed.worst).strain(); };
+    if (failed.refused_for != "cores" || strain_at(with_more_cores(larger, 2)) >= strain_at(larger) / 4)
+      return std::nullopt;
+    return with_more_cores(larger, kGrowth);
+  }
+
   /// The sites' links stay as they are if they have the margin to spare.
   Size with_two_copies(Size size) {
     size.uplink_copies = 2;
@@ -288,11 +307,7 @@ class Search {
         // A crash refuses a little at any size, so there may be none with room to spare.
         verdict = judge("no reserve", size, to_the_limits());
         if (!verdict.held) larger = grown(verdict, to_the_limits());
-        // Another shortage can hide that a faster link helps, but the refusals name it.
-        if (!larger && !verdict.held && verdict.refused_for == "link") {
-          larger = size;
-          larger->gbps = to_three_digits(size.gbps * kStride);
-        }
+        if (!larger && !verdict.held) larger = grown_by_cause(verdict);
         if (!larger) return verdict;
       }
       size = *larger;
