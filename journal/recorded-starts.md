@@ -57,6 +57,16 @@ The storage no longer fences leases. A node with most servers that is cut from b
 
 **A wrong guess.** That renewals would change nothing else. They moved the moments at which an idle upper node counts as silent, and a holder then sent two blocks again that only waited for their sync. A holder now gives a silent node 5 ms more to answer first, and 1 ms was not enough.
 
+**What they cost**, simulated, with 0.7.1 first. No run refused a block. Kestrel's extra datagrams come at the start, probably since the renewals' gaps are short there. The figures include the release's other changes.
+
+| Scenario | Datagrams sent | Busy time, s | The same from slot 0 on |
+| --- | --- | --- | --- |
+| `small` | 5,824,514 and 5,824,337 | 36.581 and 36.581 | 36.567 and 36.567 |
+| `crash` | 132,856 and 133,280 | 0.764 and 0.765 | 0.733 and 0.733 |
+| `kestrel`, 0.01 s | 250,338 and 314,756 | 1.290 and 1.417 | 0.815 and 0.816 |
+| `kestrel`, 0.1 s | 1,141,093 and 1,213,436 | 6.442 and 6.606 | 5.967 and 5.969 |
+| `kestrel`, 0.4 s | 4,122,108 and 4,170,494 | 23.694 and 23.699 | 23.148 and 23.154 |
+
 ### What the majority costs
 
 The uplink stops within 1.1 s once the upper node hears at most half of the servers in service, and neither it nor the site's servers reach the store. It starts again with either. The table is by calculation, and `custody.LeasesOfFourServers` plays the row of four.
