@@ -37,3 +37,9 @@ These are simulated `ledger` schedules from seed 81000000 on. Each build had see
 | Drafts of the lease and the fixes beside it | 19,000 | 45 | One is W415. The others pass now. Those that were traced came from the wrong guesses here and in W847 |
 | The last draft, and ba4e852b | 38,000 | 4 | Two are W415, one is L841 and one is W1005 |
 | ba4e852b with the fix of W1002 | 14,000 | 0 | |
+
+## The cost at a pool's first start
+
+A new server is fit only once the store has entered it, which takes about 2.5 ms longer in the simulator (est, from the number of probes). Meanwhile each site asked every server in turn, and each server then kept a buffer for that site. `further_servers_take_little_memory_for_each_site` showed it: 3.1 kB for each server and site, against 1.6 in 0.7.1. I first blamed the servers' new questions to the sites, but without those the memory was the same. A heap profile found the buffers.
+
+For its first 20 ms, a site whose own servers answer now asks only its first six. That leaves 2.7 kB. Part of the rest is the book of turns, which each server writes whole as it enters the store, and of which the simulator keeps every version.

@@ -8,6 +8,9 @@ using protocol::PlanHeader;
 constexpr Slot kEchoSlots = 2;
 // A site that lacks a server probes its first few at every chance, and as many of the rest in turn.
 constexpr std::size_t kFirstFew = 6;
+// In a pool that starts, every server answers and none is fit until the store has entered it. To ask them all
+// meanwhile would give each a buffer for each site.
+constexpr Slot kToBeEntered = slot_at(millis(20));
 // Longer than servers differ in noticing that the upper node has gone, or is back.
 constexpr int kCutOffPlans = 24;
 // A pair that misses the upper node has most likely lost it with all others, so they are seldom asked.
@@ -351,7 +354,10 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
   for (std::size_t rank = 0; rank < first_few; ++rank) {
     if (searching || rank < std::max(owner_, standby_)) probe(rank, outbox);
   }
-  if (!searching || rest == 0) return header;
+  first_plan_ = std::min(first_plan_, slot);
+  const auto awaits_entry = [&](std::size_t rank) { return answers(rank) && !is_fit(rank); };
+  const bool is_early = slot < first_plan_ + kToBeEntered && (awaits_entry(owner_) || awaits_entry(standby_));
+  if (!searching || rest == 0 || is_early) return header;
   // One that has answered is asked again, and so stays fit until it is taken.
   for (std::size_t place = 0, kept = 0; place < rest; ++place) {
     const bool in_turn = (place + rest - swept_) % rest < kFirstFew;

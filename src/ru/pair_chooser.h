@@ -99,6 +99,7 @@ class PairChooser {
   Slot slot_ = slot_at(kLongAgo);
   Slot soft_state_until_ = slot_at(kLongAgo);  ///< that of the last attempt that failed
   Slot settled_from_ = slot_at(kLongAgo);
+  Slot first_plan_ = slot_at(kNever);
   Nanos delay_from_owner_ = protocol::PlanHeader::kNoDelay;
 };
 

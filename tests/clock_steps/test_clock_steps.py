@@ -93,6 +93,8 @@ class Steps(unittest.TestCase):
                 )
             self.starts[node] += 1
         self.wait_for(lambda: all(self.log(node).count(" is up ") == self.starts[node] for node in nodes))
+        if "upper-0" in nodes and self.starts["upper-0"] == 1:
+            self.shell(f"{RANPOOL} pool init pool --wait {PATIENCE_S}")
         self.stalled_s += max(0, time.time() - began - USUAL_START_S)
 
     def kill(self, *nodes: str) -> None:

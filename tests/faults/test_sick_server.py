@@ -61,12 +61,12 @@ class SickServer(FaultTest):
         pool.expect("it has work again", lambda: not is_named() and decoded_of_50())
         pool.judge()
 
-    def with_wide_blocks(self) -> Pool:
+    def with_wide_blocks(self, time_scale: int = 20) -> Pool:
         settings = {
             "carrier.prbs": 273,
             "traffic.uplink_load": 0.3,
             "traffic.downlink_load": 0.3,
-            "time_scale": 20,
+            "time_scale": time_scale,
         }
         pool = self.use(Pool(servers=4, rig=["site", "upper"], settings=settings))
         for host in pool.network.hosts:
@@ -81,9 +81,10 @@ class SickServer(FaultTest):
 
     def test_site_with_a_congested_link_blames_no_server(self) -> None:
         """V294"""
-        pool = self.with_wide_blocks()
-        tc(pool.site, "qdisc add dev eth0 root tbf rate 30mbit burst 10k limit 30k")
-        self.assertFalse(pool.allow(1, lambda: pool.site.metric("servers_found_sick_total")))
+        # A server whose host stalls is rightly found sick, so time is stretched further.
+        pool = self.with_wide_blocks(time_scale=60)
+        tc(pool.site, "qdisc add dev eth0 root tbf rate 10mbit burst 10k limit 30k")
+        self.assertFalse(pool.allow(3, lambda: pool.site.metric("servers_found_sick_total")))
 
     def test_site_leaves_a_server_that_loses_only_large_packets(self) -> None:
         """H295"""

@@ -45,6 +45,14 @@ def run(command: str) -> str:
     return done.stdout
 
 
+def let_run_until(end: float) -> None:
+    """And on for as long as the host stood still meanwhile, so that the pool has the same time to drain."""
+    while (before := time.time()) < end:
+        time.sleep(0.01)
+        if (slept := time.time() - before) > 0.1:
+            end += slept
+
+
 def hosts(kind: str) -> str:
     return ",".join(f"10.9.0.{NODES.index(node) + 1}" for node in NODES if node.startswith(kind))
 
@@ -161,7 +169,7 @@ class Pool(unittest.TestCase):
         self.processes["server-0"].wait()
         time.sleep(OUTAGE_S * TIME_SCALE)
         self.start("server-0")
-        time.sleep(max(0, epoch + (DURATION_S + 0.06) * TIME_SCALE - time.time()))
+        let_run_until(epoch + (DURATION_S + 0.06) * TIME_SCALE)
         for process in self.processes.values():
             process.send_signal(signal.SIGTERM)
         self.assertEqual([process.wait() for process in self.processes.values()], [0] * len(NODES))

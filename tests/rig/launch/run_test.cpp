@@ -268,6 +268,7 @@ TEST_F(RunTest, NodesStartedByHandFormAPool) {
   for (const auto& [id, address] : book.nodes) {
     children.emplace_back(command({id.kind_name(), out, std::to_string(id.index())}));
   }
+  EXPECT_EQ(status_of(command({"pool", "init", out, "--wait", "100"})), 0);
   test::let_run_until({book.epoch, book.time_scale}, millis(150));
   for (const Child& child : children) child.signal(SIGTERM);
   for (Child& child : children) EXPECT_EQ(status_of(child), 0);

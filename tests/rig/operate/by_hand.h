@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <functional>
 
 #include "live/address_book.h"
 #include "membership/etcd_server.h"
@@ -71,6 +72,34 @@ class ByHandTest : public OperatorTest {
   void init(NodeId upper) {
     const Words words = {"ranpool", "pool", "init", path(upper.name()), upper.name(), "--wait", "600"};
     inits.try_emplace(upper, command(words, upper.name() + ".init"));
+  }
+
+  void start_every_node() {
+    for (const auto& entry : book.nodes) start(entry.first);
+  }
+
+  bool are_all_up() const {
+    return std::ranges::all_of(book.nodes, [&](const auto& entry) {
+      return text(entry.first.name() + ".log").find(" is up ") != std::string::npos;
+    });
+  }
+
+  /// The traffic does not wait for a node's start, which takes seconds on a busy host or under a sanitizer.
+  /// So the pool is set up anew, with more notice, until all its nodes are up before slot 0.
+  void start_in_time(const std::function<void()>& start_nodes) {
+    for (;; start_in_s *= 2) {
+      ASSERT_NO_FATAL_FAILURE(configure());
+      start_nodes();
+      sleep_until(0);
+      if (are_all_up()) return;
+      ASSERT_LT(start_in_s, 40) << text("server-0.log") << text("upper-0.log");
+      children.clear();
+      inits.clear();
+      store.reset();
+      for (const auto& entry : std::filesystem::directory_iterator(folder.path())) {
+        if (entry.path() != scenario) std::filesystem::remove_all(entry);
+      }
+    }
   }
 
   void stop_all() {

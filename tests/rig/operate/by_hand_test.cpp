@@ -18,9 +18,8 @@ using test::eventually;
 using testing::HasSubstr;
 
 TEST_F(ByHandTest, APoolWithNoSwitchOutlivesAPowerCutAndAReplacedMachine) {
-  configure();
+  ASSERT_NO_FATAL_FAILURE(start_in_time([&] { start_every_node(); }));
   EXPECT_FALSE(fs::exists(path("pool") + "/" + daemon::kKeyFolder));
-  for (const auto& entry : book.nodes) start(entry.first);
 
   sleep_until(millis(30));
   children.erase(NodeId::server(0));
@@ -52,9 +51,8 @@ TEST_F(ByHandTest, APoolWithNoSwitchOutlivesAPowerCutAndAReplacedMachine) {
 }
 
 TEST_F(ByHandTest, EveryServerLosesPowerWhileTheUpperLayersAreStopped) {
-  configure();
+  ASSERT_NO_FATAL_FAILURE(start_in_time([&] { start_every_node(); }));
   const std::array servers = {NodeId::server(0), NodeId::server(1), NodeId::server(2)};
-  for (const auto& entry : book.nodes) start(entry.first);
   // A site serves only once its upper node has welcomed it.
   sleep_until(millis(30));
   children.erase(NodeId::upper(0));

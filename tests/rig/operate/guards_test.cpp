@@ -230,7 +230,8 @@ TEST_F(Guards, OutputThatCannotBeWrittenIsAFailure) {
 
 TEST_F(Guards, MetricsGiveTheVersionAndTheSparesWhileIdleClientsWait) {
   configure();
-  ASSERT_EQ(run({"ranpool", "pool", "remove", "--force", path("pool"), "server-2"}), 0) << text();
+  install(kSite);
+  ASSERT_EQ(run({"ranpool", "pool", "remove", "--force", path(kSite.name()), "server-2"}), 0) << text();
   start(kSite);
   wait_for_log(kSite, "with version ");
   // The spares are known only once the map has been read.

@@ -29,26 +29,10 @@ events: [{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1, for_s: 0.01}]
     release_port(node);
     children.try_emplace(node, server);
   };
-  const auto is_up = [&](NodeId node) {
-    return text(node.name() + ".log").find(" is up ") != std::string::npos;
-  };
-  const auto are_all_up = [&] {
-    return std::ranges::all_of(book.nodes, [&](const auto& entry) { return is_up(entry.first); });
-  };
-  // A server's start takes seconds of CPU under a sanitizer, and the traffic does not wait for it. So the
-  // pool is set up with more notice until all its nodes are up before the traffic begins.
-  for (;; start_in_s *= 2) {
-    ASSERT_NO_FATAL_FAILURE(configure());
+  ASSERT_NO_FATAL_FAILURE(start_in_time([&] {
     for (const auto& [node, address] : book.nodes)
       node.kind() == NodeKind::kServer ? start_polling(node.index()) : start(node);
-    sleep_until(0);
-    if (are_all_up()) break;
-    ASSERT_LT(start_in_s, 40) << text("server-0.log") << text("server-1.log");
-    children.clear();
-    for (const auto& entry : std::filesystem::directory_iterator(folder.path())) {
-      if (entry.path() != scenario) std::filesystem::remove_all(entry);
-    }
-  }
+  }));
 
   sleep_until(millis(50));
   children.at(NodeId::upper(0)).signal(SIGSTOP);
@@ -57,7 +41,7 @@ events: [{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1, for_s: 0.01}]
   std::filesystem::remove(path("server-1.log"));
   start_polling(1);
   children.at(NodeId::upper(0)).signal(SIGCONT);
-  ASSERT_TRUE(test::eventually(are_all_up)) << text("server-1.log");
+  ASSERT_TRUE(test::eventually([&] { return are_all_up(); })) << text("server-1.log");
   let_run_until(live::Timebase(book.epoch, book.time_scale).now() + millis(220));
   stop_all();
 

@@ -11,14 +11,17 @@ namespace {
 class WrongClocks : public ByHandTest {
  protected:
   void start_all() {
-    configure();
+    start_in_time([&] { start_with_their_clocks(); });
+  }
+
+  void start_with_their_clocks() {
     for (const auto& [node, offset] : ahead) {
       const live::WallNanos lead = live::Timebase(0, book.time_scale).wall_span(offset);
       const std::string clock =
           folder.write(node.name() + ".clock", {reinterpret_cast<const char*>(&lead), sizeof lead});
       wrappers[node] = {"env", "LD_PRELOAD=" RANPOOL_HOST_MOCK, "HOST_CLOCK=" + clock};
     }
-    for (const auto& entry : book.nodes) start(entry.first);
+    start_every_node();
   }
 
   void stop_and_check() {
