@@ -435,7 +435,10 @@ bool ClockCheck::follow_majority() {
   Nanos lead = least + (most - least) / 2;
   context_.counters.set(Counter::clock_offset_ns, host_lead_ - lead - lead_of_all_hosts());
   const Nanos before = std::exchange(last_lead_, lead);
-  rounds_far_ahead_ = is_site_ && lead < -kFar ? std::min(rounds_far_ahead_, kRoundsUntilOutvoted) + 1 : 0;
+  // A site whose host is near its servers steps to that host's time, which may be the further way.
+  const Nanos way_back = is_near(lead - host_lead_) ? std::min(lead, host_lead_) : lead;
+  rounds_far_ahead_ =
+      is_site_ && way_back < -kFar ? std::min(rounds_far_ahead_, kRoundsUntilOutvoted) + 1 : 0;
   wants_second_ = false;
   if (least <= 0 && most >= 0) return false;
   if (context_.planted(PlantedBug::kIgnoreSiteBoot)) return false;

@@ -97,6 +97,20 @@ TEST_P(HostJustTooFar, IsFollowedOnceTheServersAreNearIt) {
 
 INSTANTIATE_TEST_SUITE_P(Clocks, HostJustTooFar, testing::Values(1, -1));
 
+class SiteAhead : public HostJustTooFar {};
+
+// As after a reboot with a .lead file from a time when its host was behind.
+TEST_P(SiteAhead, ComesBackThoughOnlyOneOfItsHostAndItsServersIsFarBehind) {
+  for (const Nanos apart : {micros(2), micros(300), millis(15)}) {
+    host.host_lead = -ClockCheck::kFar + GetParam() * apart / 2;
+    servers_error = host_error - GetParam() * apart;
+    play(micros(10), micros(10));
+    EXPECT_EQ(own_error(), host_error) << apart;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clocks, SiteAhead, testing::Values(1, -1));
+
 /// A server whose host is right, in a pool of three sites. Only site-0 answers, and its time is ahead.
 class OneSitesWord : public testing::TestWithParam<Nanos> {
  protected:
