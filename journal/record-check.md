@@ -64,3 +64,44 @@ That node counts its second in slots in which it has run. One had run in only 1,
 - It allowed no page for three cases that the ledger has: a site that crashes just before the whole office, one that stops with an ACK behind an open block, and a server that [heard nobody](bugs/L106-returned-server-is-a-witness.md).
 
 Each start of an upper node begins its second anew. In one run a loss was named at once by unsettled ends, but paged only 3 s later, when the node first lasted that long.
+
+## The check of 0.8.0
+
+A model that had written none of this release played it with the harness of 0.7.1, which has 16 mixes. The checker was not changed. The harness only followed the interfaces: each host keeps its own disk and uses one etcd, an operator gives `pool init`, and the MAC answers `will_resend`.
+Time was stretched 5 to 15 times, on 12 of 32 CPUs whose load was 100 to 190 from other work. So nothing here is a timing.
+
+### What is newly promised
+
+| Promise | What this record says of it |
+| --- | --- |
+| Nothing new serves until the store has it and the operator has given `pool init` | Each new pool was given it, and no upgraded pool needed it. One site that missed it waited, and its upper node said why. No run lost its store |
+| A ledger forgets no block | No block came twice in any run, even with a flag. No ledger was near the old bound |
+| A site gives up no block that its MAC claims, and one that it gives up after a crash is not in doubt | Checked for every gap and every block in doubt |
+| With `pool.ack_after: disk`, a blackout loses nothing | 5 runs, whose 12 lost blocks had all been on disks that were wiped. A reboot here keeps a spool's unsynced bytes, so the sync is not checked |
+| A drain is done only when each running site has confirmed it | Only by its effects: no loss, and service at the end |
+| What 0.7.1 stored opens whole | 9 upgrades, with each of six endings. Two paged afterwards: in one the ending had rebooted all sites and servers, and in the other 0.7.1 had paged already |
+| No needless page after a cut, a faded phone or an `accept` | Not checked. The checker demands a page for a loss, and forbids none |
+| A backup is found before its application resumes; a replaced upper node beside a minority gets no ACKs; `--powered-off`; the ticket for a site's own word; keys; a radio that refuses late slots; SINR; sizes | Not played |
+
+### Runs
+
+All seeds were fresh.
+
+| Commit | What | Runs | Flagged | Faults | Acknowledged blocks |
+| --- | --- | --- | --- | --- | --- |
+| cf83bca8 | Three seeds of each mix, from 380100 | 48 | 2 | 4,576 | 425,428 |
+| cf83bca8 | Upgrades from 0.7.1, one for each ending | 6 | 1 | 1,186 | 159,697 |
+| cf83bca8 | A shared folder, long faults, and upgrades with drained nodes | 11 | 0 | 929 | 295,609 |
+| cf83bca8 | `ack_after: disk`, and users that leave around their site's crashes | 6 | 0 | 373 | 91,498 |
+| d9d33d96 | One seed of each mix, from 380500 | 16 | 0 | 1,371 | 210,261 |
+| d9d33d96 | The usual settings, clock steps with reboots, `disk`, and an upgrade | 10 | 0 | 1,026 | 177,925 |
+
+That makes 97 runs, 9,461 faults and 1,360,418 acknowledged blocks. None was repeated, reordered or corrupted. In 7 runs, 346 were lost, each after its site's host and two failure domains had failed, and each of those runs paged.
+Nine runs had under 1,000 ACKs, and say little about loss. In the two that were read, the seed had drawn a channel in which few blocks can pass.
+The checker was given 19 planted errors in each of two records, and found 18 and 17. Each error was found in at least one of them.
+
+### The three flags
+
+- **`odd`, 380131: a site was never served again.** That was [H3800](bugs/H3800-site-stays-60-ms-ahead.md), which d9d33d96 mends. 0.7.1 has the same code, but held in one play of that seed, since a seed does not fix the timing.
+- **`grow`, 380119: a new site waited for `pool init`.** That command reads the configuration once. If an upper node is added and takes a site while it waits, it exits with 2, and says that the site "is with an upper node that this pool does not have". The harness did not give it again. The run did not keep the command's output, so this is inferred from the logs, and a separate play showed that exit. The harness now repeats the command after that message, as an operator would. The message is misleading, and is not mended.
+- **Upgrade, 380200: one block in doubt, behind a gap, at a site that had kept its users.** It came under 0.7.1, before the upgrade. The site crashed with four attempts on the air, and its next run released that user. None of the four had an ACK. The manual allows a block in doubt if its site is lost before it can report the outcome, and the checker does not. By reading, 0.8.0 does the same when the next run lacks the last word. Two runs that aimed at it, with 152 faults, did not show it. The flag stands.
