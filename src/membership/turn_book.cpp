@@ -86,7 +86,9 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
       if (!turn.contains("term")) continue;
       its.holder = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
       if (its.holder.upper >= settings.uppers)
-        throw InputError(name + " is with an upper node that this pool does not have");
+        throw InputError(
+            name +
+            " is with an upper node that this pool does not have. If one has just been added, try again");
     }
     for (const auto& [name, id] : document.at("folders").items()) folders[node_named(name)] = id_of(id);
     const Json starts = document.value("starts", Json::object());

@@ -28,6 +28,7 @@ struct Site {
   Slot heard = slot_at(kLongAgo);       ///< its latest plan or probe
   Slot echoed = slot_at(kLongAgo);      ///< what it was last told of that
   Slot planned = slot_at(kLongAgo);     ///< its latest plan
+  Slot deaf_since = slot_at(kNever);    ///< from this plan on, it has heard neither of its servers
   Slot behind_until = slot_at(kNever);  ///< until this plan, the partner may have soft state that is not here
   Nanos due = kNever;                   ///< when what waits for it must leave
 };

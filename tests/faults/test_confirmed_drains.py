@@ -47,6 +47,23 @@ class ConfirmedDrains(FaultTest):
         pool.expect_service()
         pool.judge()
 
+    def test_server_drains_though_its_site_hears_nothing(self) -> None:
+        pool = self.serving(Pool(servers=4, sites=2))
+        deaf, sound = pool.sites
+        sound.turn(load=0)
+        before = {server: server.metric("code_blocks_decoded_total") for server in pool.servers}
+        pool.serve(200, deaf)
+        owner = max(pool.servers, key=lambda one: one.metric("code_blocks_decoded_total") - before[one])
+        sound.turn(load=0.3)
+        heal = pool.cut(pool.servers + pool.uppers, [deaf], one_way=True)
+        ran = pool.command("drain", owner, "--wait", 60, check=False)
+        self.assertEqual(ran.status, 0, ran.output)
+        pool.stop(owner)
+        pool.expect_service(50, sound)
+        heal()
+        pool.expect_service()
+        pool.judge()
+
     def test_server_asks_the_site_while_the_upper_node_is_away(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
         drained, restarted = pool.servers[:2]

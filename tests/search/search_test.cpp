@@ -322,7 +322,7 @@ std::vector<Planted> planted_bugs() {
       {"trust_old_leave", "broke in_order (its user ended without its site's word)", kFaults, 124},
       {"no_third_copy", kSilentLoss, kDisasters, 13},
       {"confirm_unsynced", "broke two_copies (delivered, lost by the application, and not delivered again)",
-       kDisasters, 10},
+       kDisasters, 492},
       {"reuse_numbers",
        "broke one_outcome (sent as a user that its site had forgotten) and two_copies (a server held "
        "other bytes than the device sent)",

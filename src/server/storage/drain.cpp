@@ -1,5 +1,7 @@
 #include "server/storage/drain.h"
 
+#include <fmt/core.h>
+
 #include "protocol/boot_tag.h"
 
 namespace ranpool::server {
@@ -7,6 +9,8 @@ namespace {
 
 // Long enough for peers to hear a few beacons, and for the link reports already sent here to be answered.
 constexpr Slot kNoticeTicks = 8;
+// As long as its upper node takes to count a silent site as down.
+constexpr Slot kDeafFor = slot_at(millis(100));
 
 }  // namespace
 
@@ -47,18 +51,31 @@ bool Drain::was_named() {
   return std::exchange(plans_seen_, sum) != sum;
 }
 
+bool Drain::still_plans(const Site& site) const {
+  return site.planned > slot_at(context_.now) - context_.timing.open_slots;
+}
+
+void Drain::note_deaf_sites() {
+  for (const Site& site : sites_.all()) {
+    if (!still_plans(site) || site.planned - kDeafFor < site.deaf_since || !deaf_.insert(site.index).second)
+      continue;
+    context_.host.log(true,
+                      fmt::format("{}: site-{} says that it hears no server, so the drain counts it as down",
+                                  context_.self.name(), site.index));
+  }
+}
+
 std::optional<int> Drain::first_stayer() const {
   std::optional<int> first;
   for (const Site& site : sites_.all()) {
-    if (site.planned > slot_at(context_.now) - context_.timing.open_slots)
-      first = std::min(site.index, first.value_or(site.index));
+    if (still_plans(site)) first = std::min(site.index, first.value_or(site.index));
   }
   return first;
 }
 
 bool Drain::await_sites(bool all_have_left) {
   const bool is_draining = step_ != Step::kServing;
-  const std::optional<int> own = is_draining && !all_have_left ? first_stayer() : rolls_.first_awaited();
+  const std::optional<int> own = is_draining && !all_have_left ? first_stayer() : rolls_.first_awaited(deaf_);
   SiteWait& said = waits_[context_.shard];
   // They share a cache line, and seldom change.
   if (const int site = own.value_or(SiteWait::kNone); said.site != site) said.site = site;
@@ -93,8 +110,10 @@ void Drain::advance() {
   order_ = duty_.order();
   if (!node::Duty::is_to_leave(order_)) {
     if (step_ != Step::kServing) enter(Step::kServing);
+    deaf_.clear();
     return;
   }
+  note_deaf_sites();
   if (const node::KnownMap& known = context_.host.known_map(); known.version() != members_.version)
     members_ = known.members();
   // A site that has lost its other servers may come back. The host then cannot leave, and its other shards'

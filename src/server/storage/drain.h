@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "node/awaited_site.h"
 #include "server/storage/handover.h"
@@ -27,9 +28,11 @@ class Drain {
   void tick();
   /// The server holds nothing that matters, and speaks only to the upper nodes, of what it holds.
   bool has_left() const { return step_ == Step::kLeft; }
-  /// The operator has removed the site, so its plans are not to hold the drain up.
+  /// The operator has removed the site, or it says itself that it hears no server. It takes no ACK then, so
+  /// its plans are not to hold the drain up.
   bool shuns(NodeId site) const {
-    return step_ != Step::kServing && members_.of(site).is_out && members_.of(site).since > 0;
+    return step_ != Step::kServing &&
+           (deaf_.contains(site.index()) || (members_.of(site).is_out && members_.of(site).since > 0));
   }
 
   void on_question(NodeId from, const protocol::Question& question);
@@ -49,6 +52,8 @@ class Drain {
   void enter(Step step);
   /// Whether any site has sent a plan since the last call.
   bool was_named();
+  bool still_plans(const Site& site) const;
+  void note_deaf_sites();
   /// The first that still sends plans.
   std::optional<int> first_stayer() const;
   /// Returns whether the whole server may be stopped, as far as the sites go.
@@ -64,6 +69,7 @@ class Drain {
   std::span<SiteWait> waits_;
   node::AwaitedSite awaited_{context_.self, context_.host};
   node::Members members_;  ///< while it drains
+  std::set<int> deaf_;     ///< the same
   Step step_ = Step::kServing;
   /// Counted in turns and not by the clock, so that this server's own stall does not pass for quiet.
   node::Duty::Order order_ = 0;

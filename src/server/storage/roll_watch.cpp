@@ -87,8 +87,9 @@ bool RollWatch::on_answer(NodeId from, const protocol::RollAnswer& answer) {
   return true;
 }
 
-std::optional<int> RollWatch::first_awaited() const {
-  const auto first = std::ranges::find_if(open_, [&](const Open& its) { return ticks_ < its.awaited_until; });
+std::optional<int> RollWatch::first_awaited(const std::set<int>& down) const {
+  const auto first = std::ranges::find_if(
+      open_, [&](const Open& its) { return ticks_ < its.awaited_until && !down.contains(its.site); });
   return first == open_.end() ? std::nullopt : std::optional(first->site);
 }
 

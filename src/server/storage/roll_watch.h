@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/outbox.h"
@@ -23,7 +24,7 @@ class RollWatch {
   void tick(Stage stage);
   /// Returns whether the message was good.
   bool on_answer(NodeId from, const protocol::RollAnswer& answer);
-  std::optional<int> first_awaited() const;
+  std::optional<int> first_awaited(const std::set<int>& down) const;
 
  private:
   /// A site for which its upper node has not said yes.
