@@ -92,6 +92,10 @@ A faster disk is written more, since each write is padded to a page. The servers
 | stretched 10 times | memory | 100% | 0.5% | 276, 849 | |
 | stretched 10 times | disk | 98.7% | 80% | 836, 1,532 | 2,608 us |
 
+**Live, on an idle host.** [The manual](../docs/ack-after-disk.md) has the table. With the default deadline, `disk` refused all of `small` and of `busy-hour` at two carriers a core, in three runs each, while `memory` refused 0 to 0.3%. A write took 667 to 732 us there, against the 307 that are allowed. With a deadline of 6 or 10 ms and 32 HARQ processes it carried the whole load and kept promise 5, at 86 to 93 MB/s for 240 Mbit/s.
+
+`dd` took only 167 us for a synced direct write of 16 kB over old bytes on that disk, and 291 us to append one. Why the spool takes two to four times that was not traced. Three or four servers and the run's history shared the disk, and the first files still grow. So the default deadline may be within reach of this disk, and that is the next thing to measure.
+
 No disk with power-loss protection was measured.
 
 ## What is left

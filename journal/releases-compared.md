@@ -43,3 +43,16 @@ By `ranpool bench server`.
 
 `ranpool search --kinds surges --seed 97000000` draws pools of 1 to 96 cores a server, overloaded up to 20 times, and half of them with a crash. **Of 4,500 schedules, 30 were under 99.9% on time**, 26 of those with a crash; 0.2.0 has 26, and 20.
 In 13 of 15,000 disaster schedules, a site got no ACK or no downlink for 40 ms of a surge. Those that were traced had one-core servers.
+
+## 0.8.0's fixes against 0.7.1
+
+No speed work was done, so this only looks for a cost of the fixes. `busy-hour.yaml` was played on 12 pool cores for 3 s at each size, live at true time on DPDK over memif. The two builds, c7d5c6e6 and 4ead6a10, took turns on the same three seeds. The host was an idle 32-vCPU AMD EPYC without AVX-512, with 0.2 to 1.2 stalls of over 300 us a second on a core.
+
+| carriers a core | us a carrier-slot: 0.7.1 | now | PRBs refused, %: 0.7.1 | now | delivery p99, ms: 0.7.1 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 66, 68, 72 | 67, 68, 67 | 1, 0, 1 | 1, 2, 1 | 22, 22, 24 | 22, 23, 24 |
+| 3 | 70, 69, 67 | 65, 68, 61 | 19, 18, 14 | 8, 10, 6 | 37, 35, 28 | 26, 28, 23 |
+| 4 | 64, 65, 64 | 64, 65, 65 | 43, 45, 38 | 42, 45, 41 | 161, 269, 137 | 197, 283, 185 |
+| 5 | 56, 55, 54 | 54, 55, 54 | 52, 52, 47 | 48, 51, 48 | 1,011, 847, 533 | 621, 929, 546 |
+
+0.7.1 carried 2, 2 and 3 a core, and the new build 3, 3 and 3. That is not claimed as a gain: three a core lies at the limit of 30 ms, and the cause of the fewer refusals there was not traced. At four a core, which neither carries, the new build had fewer slots on time in each pair: 99.84, 99.91 and 99.65% against 99.92, 99.96 and 99.98%. That was not traced either.

@@ -501,3 +501,12 @@ This is a second model's verdict. It wrote none of the changes, and read every t
 | `crash-in-a-wide-surge.yaml`, with another seed | As strict. It is marked, and must show T2, which its old seed no longer does |
 | The tests of sizing, `ru.Paused.*`, `ManyUsers.BlocksThatAreCut...`, `TurnsTest.*` and the moved ones | They follow mended answers, deleted mechanisms or changed interfaces |
 | The checkers | None has a new excuse. The search's judge has one fewer with `ack_after: disk`. The harness drops only a record that a SIGKILL has cut short |
+
+### After that verdict
+
+| test | change |
+| --- | --- |
+| `mutated_traffic.*/site`, in `fuzz/player.h` | After its last stall a site may have each slot open that has not begun, and not only the newest, since it now sends those plans. The count is still exact. A second model read this, and found it as strict |
+| `PlantedBugs/confirm_unsynced` | Its search starts at seed 492. With that bug the inquiry now mostly refuses the ledger, so its own symptom came in 1 of 600 schedules, and in 7 of 120 before. The demand is the same |
+| `faults.site_with_a_congested_link_blames_no_server` | Stretched three times as far, with the link's rate and the wait scaled to match |
+| `operate.Guards.MetricsGiveTheVersion...`, `clock_steps.*`, `launch.RunTest.NodesStartedByHand...` | They give the command in the store's folder, or give `pool init` |
