@@ -2,7 +2,7 @@
 
 **Problem.** CI plays over 700 fault tests on the real clock, and one failure refuses a submission. Two of the last five were refused for a test, and four more tests had failed under load with no cause known.
 
-**Method.** The tests were played on 32 CPUs at a load average of 90 to 140, and under the new `scripts/stall.py`, which stops one or all of a test's processes about every 2 s. Stalls of 0.7 and 1.2 s reproduced three of the four within 28 plays.
+**Method.** The tests were played on 32 CPUs at a load average of 90 to 140, and under the new `scripts/stall.py`, which stops one or all of a test's processes about every 2 s. In 28 plays, stalls of 0.7 and 1.2 s reproduced two of the four. The fourth is an outside script about a deaf site, which has [held since](bugs/H560-a-site-holds-up-a-drain.md). A test of a drain that was played in its place failed too.
 
 | test | cause | fix |
 | --- | --- | --- |
@@ -40,4 +40,4 @@ These were not played under `stall.py`, so the stall that each now bears is by a
 
 A marked simulation fails when its seed stops showing the bug, and today's changes of timing did that to two. The open schedules of T2 now search 24 seeds.
 
-**A wrong guess.** That the four untraced failures were all the tests' fault. Two were bugs of the product, which a stall of the host had played for us.
+**A wrong guess.** That such failures are all the tests' fault. Two were bugs of the product, which a stall of the host had played for us.

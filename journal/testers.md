@@ -89,7 +89,7 @@ None of these showed a lost block, but for the last item. They have no bug file.
 - One run on 66b92223 handed over six unacknowledged blocks in doubt after sites had drained. In four others, up to 16 blocks stayed held, probably because the tester's MAC gave them up without a word.
 - One DU had 2 CRC failures in 6,343 PDUs at 45 dB, and one application was told of a loss when nothing was lost.
 - On 293dc20d, eight sequences and one load run got too few ACKs on overloaded CPUs. In another load run, 171 acknowledged blocks were still held at the end, probably behind blocks that the MAC had stopped resending (W1310). In one with a MAC that throws, a block was delivered whose pass the MAC had not heard.
-- At a load of over 100, four tests failed once and passed later: `servers_restart_in_turn_with_many_blocks_of_an_absent_site`, `crashes_in_turn_leave_no_doubt_with_shared_storage`, `site_whose_host_is_behind_leaves_a_wrong_raw_clock`, and a play in which a deaf site holds up a drain.
+- At a load of over 100, four tests failed once and passed later: `servers_restart_in_turn_with_many_blocks_of_an_absent_site`, `crashes_in_turn_leave_no_doubt_with_shared_storage`, `site_whose_host_is_behind_leaves_a_wrong_raw_clock`, and a play in which a deaf site holds up a drain. [Two of them](flaky-tests.md) have since been traced.
 - Three of 25,926 right blocks with a CRC of zeros did not pass in four redundancy versions. Their limited buffers were only 40 bytes larger than they were.
 - On 66288b8d, the checker excused 52 lost blocks, since their site had rebooted and two domains had been harmed within a second. That is looser than the promise, and nobody audited them.
 - On c8eddc58, a page stood with no loss in four load runs. Once, after a blackout, a page awaited two servers that had been drained and removed.
@@ -111,3 +111,23 @@ These were repeated on the programs of c8eddc58, on 8 CPUs and with no sanitizer
 | All of `launch` but `FaultsOverDpdk` | 379 in all, and at least 11 each |
 
 In three runs of all 668 fault tests on c8eddc58, only C1800's failed, each time.
+
+## The checks of 0.8.0
+
+| check | result |
+| --- | --- |
+| 30,000 fresh `ledger` schedules, from seed 8100000, on 4ead6a10 | None broke a promise of safety. One, 8106163, left blocks on a server, as it does on 0.7.1 |
+| 6,000 of `faults`, `disasters` and `stale`, from 8200000, with `--disk 0.15` | None failed |
+| 92 outside scripts, played by a model that wrote none of the changes | 90 held. One fails in its harness on 0.7.1 too. The other showed [H560](bugs/H560-a-site-holds-up-a-drain.md) again, and holds since that was mended. No controls were played |
+| The clients' own record | [The record check](record-check.md) has it |
+
+Merging eight models' work broke things that none of them had seen alone. The inquiry's new wait left rebooted sites without uplink, the scope of a DU's key lacked the new answer about rolls, and sites swept a starting pool. The full suite and 800 schedules of the other kinds than `ledger` found all three within minutes of the merge. The `ledger` schedules, which each model had played, showed none of them.
+
+These are known and have no bug file:
+
+- A waiting `pool init` exits with 2 if an upper node is added and takes a site meanwhile. It says to try again.
+- If a restored ledger's page is accepted before its site is heard again, gaps that are named later count as lost, and may include blocks that were given up.
+- An upper node that crashes within 250 ms of a site's pause may lose the ticket for it.
+- While a site's upper node is away, a server's drain ends once the sites have moved, with no new roll.
+- A cell that goes deaf with under four devices raises no page.
+- The reference application has fixed room for its ledgers, and no ticket before it stops.
