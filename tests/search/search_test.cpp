@@ -436,6 +436,10 @@ TEST(Search, ACrashInASurgeOfSlowBlocksMakesNoSlotLate) {
   expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash");
 }
 
+TEST(Search, AnOrphanWithManyGapsLeavesTheServersInTime) {
+  expect_open("H4100", "orphan-with-a-hundred-gaps.yaml", "left blocks on a server");
+}
+
 TEST(Search, ALossPagesThoughAServersOtherHostHeldTheBlocks) {
   expect_none_fails("old-host-holds-the-last-blocks.yaml", 0, 48);
 }
