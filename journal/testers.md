@@ -126,7 +126,6 @@ Merging eight models' work broke things that none of them had seen alone. The in
 These are known and have no bug file:
 
 - A waiting `pool init` exits with 2 if an upper node is added and takes a site meanwhile. It says to try again.
-- If a restored ledger's page is accepted before its site is heard again, gaps that are named later count as lost, and may include blocks that were given up.
 - An upper node that crashes within 250 ms of a site's pause may lose the ticket for it.
 - While a site's upper node is away, a server's drain ends once the sites have moved, with no new roll.
 - A cell that goes deaf with under four devices raises no page.

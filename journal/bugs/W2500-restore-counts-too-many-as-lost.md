@@ -19,4 +19,12 @@ Counting only blocks that a site or server can still vouch for would miss true l
 
 **Test.** `custody.CatchingUp.ARestoreDoesNotCountBlocksThatWereGivenUp`.
 
+**An early `accept` brought it back.** If the page was accepted while the site was cut off, the ledger was no longer behind when the site showed its marks. In a unit test, one lost block and two that were given up then counted as three lost ones, which paged again. So it was with a crash of the site meanwhile, and with a restart of the upper node.
+
+The operator's word covers what came before it, so the gaps of the users that the adoption ended are earlier ones too. The ledger already shows who those are. Until it issues the first warrant after the adoption, they are all its users. While that warrant stands, they are those below the base. The tests are `custody.AcceptedEarly.*`, and two of them show that later users' losses still count and page.
+
+Two other signs were rejected, by reading. The slot of the `accept` moves with each later one, and a gap has no slot. The warrant of the user's first run is reset when that run is sealed, so a later user could pass for an earlier one.
+
+One case is left, and errs towards a page. If that first warrant is withdrawn or replaced before the servers have answered for the old users, their gaps count as lost. To tell them apart then, the ledger would have to store a generation.
+
 **The late ends in that run are no bug.** One site's users ended 0.5 s after the third adoption, and the checker took seven of them for users that should have stayed. An adoption ends a site's users. The site first hands over, for 500 ms at most (`kToHandOver`), and is refused meanwhile.

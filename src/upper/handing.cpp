@@ -20,6 +20,14 @@ Span span_of(Kind kind, const Copy& copy) {
   return span;
 }
 
+/// Whether the last `adopt` has ended the users of that generation. They are all until the site gets its next
+/// warrant, and then those below the base. Under any later warrant the base may have passed newer users too.
+bool is_ended_by_adoption(const Ledger& ledger, Generation generation) {
+  const Head& head = ledger.head();
+  return ledger.adopted() != 0 && (head.warrant == ledger.adopted() ||
+                                   (head.warrant == ledger.adopted() + 1 && generation < head.base));
+}
+
 }  // namespace
 
 void Handing::deliver(const Copy& copy, bool is_marked) {
@@ -73,8 +81,10 @@ void Handing::give_up(const Span& span) {
 }
 
 void Handing::name_gap(Span gap) {
-  // A ledger that is behind cannot tell a loss from a block that was given up, or counted before.
-  const bool is_earlier = ledger_.head().behind != Head::Behind::kNo;
+  // A ledger that is behind cannot tell a loss from a block that was given up, or counted before. Nor
+  // can it once that is accepted, for the users that a site which was away shows only then.
+  const bool is_earlier =
+      ledger_.head().behind != Head::Behind::kNo || is_ended_by_adoption(ledger_, generation_of(gap.first));
   const auto blocks = static_cast<std::int64_t>(gap.next - gap.first);
   gap.is_missing &= !is_earlier;
   calls_.application().gap({gap.user, gap.first, gap.next}, ledger_.add(gap), context_.now);

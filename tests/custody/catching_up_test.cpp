@@ -71,6 +71,107 @@ TEST_F(CatchingUp, ARestoreDoesNotCountBlocksThatWereGivenUp) {
   EXPECT_EQ(at_upper(Counter::lost_blocks), 0);
 }
 
+class AcceptedEarly : public WholePool {
+ protected:
+  /// A restore takes away a block and two give-ups. Its page is accepted while the site is cut off.
+  void SetUp() override {
+    stage.logging = false;
+    const auto backup = application.ledgers;
+    send(1);
+    cell.given_up = {{kUser, 1}, {kUser, 2}};
+    cell.givers = {kUser};
+    stage.run_for(millis(20));
+    ASSERT_EQ(cell.mark(kUser), 3);
+    cell.givers.clear();
+    cell.given_up.clear();
+    application.gaps.clear();
+    cut_off({kSite});
+    application.ledgers = backup;
+    stage.turns[0].adopt(kUpper.index(), 1);
+    stage.start(kUpper, nullptr, 1);
+    stage.run_for(millis(50));
+    ASSERT_EQ(at_upper(Counter::ledgers_behind), 1);
+    accept();
+    ASSERT_EQ(at_upper(Counter::ledgers_behind), 0);
+    ASSERT_THAT(application.gaps, IsEmpty());
+  }
+  void accept() {
+    stage.turns[0].accept();
+    stage.run_for(millis(20));
+  }
+  void expect_only_earlier_blocks() {
+    EXPECT_FALSE(pages());
+    EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));
+    EXPECT_EQ(at_upper(Counter::earlier_blocks), 3);
+    EXPECT_EQ(at_upper(Counter::lost_blocks), 0);
+    EXPECT_EQ(cell.mark(kUser), first_seq(1));
+  }
+  /// The upper node hears only a block's mark. Then the site stops, and both holders restart.
+  void lose_a_block() {
+    stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+      return !packet.has(protocol::Relay::kType);
+    };
+    send(1);
+    stage.kill(kSite);
+    stage.start_servers();
+    stage.run_for(millis(5));
+    cut_off({});
+  }
+};
+
+TEST_F(AcceptedEarly, GapsThatTheSiteShowsLaterAreNoLoss) {
+  cut_off({});
+  expect_only_earlier_blocks();
+}
+
+TEST_F(AcceptedEarly, NorAreTheyIfTheSiteHasCrashedMeanwhile) {
+  stage.start(kSite);
+  cut_off({});
+  expect_only_earlier_blocks();
+}
+
+TEST_F(AcceptedEarly, NorIfTheUpperNodeHasRestarted) {
+  stage.start(kUpper);
+  cut_off({});
+  expect_only_earlier_blocks();
+}
+
+TEST_F(AcceptedEarly, NorIfTheServersAnswerOnlyOnceTheSiteHasNewUsers) {
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Census::kType);
+  };
+  stage.run_for(millis(700));
+  ASSERT_EQ(cell.mark(kUser), first_seq(1));
+  ASSERT_THAT(application.gaps, IsEmpty());
+  cut_off({});
+  expect_only_earlier_blocks();
+}
+
+TEST_F(AcceptedEarly, TheVeryNextUsersLossStillPages) {
+  cut_off({});
+  expect_only_earlier_blocks();
+  lose_a_block();
+  stage.say({kSite}, kUpper, stage.run(), protocol::Gone{{kUser, first_seq(1)}, first_seq(1) + 1});
+  EXPECT_TRUE(pages());
+  EXPECT_EQ(at_upper(Counter::lost_blocks), 1);
+  EXPECT_EQ(at_upper(Counter::earlier_blocks), 3);
+}
+
+TEST_F(AcceptedEarly, LaterUsersLossesCountAlsoAfterLaterAccepts) {
+  cut_off({});
+  expect_only_earlier_blocks();
+  for (int lost = 1; lost <= 2; ++lost) {
+    lose_a_block();
+    EXPECT_TRUE(pages());
+    accept();
+    stage.run_for(millis(1000));
+    reboot_site();
+    stage.run_for(millis(200));
+    EXPECT_EQ(at_upper(Counter::lost_blocks), lost);
+    EXPECT_EQ(at_upper(Counter::earlier_blocks), 3);
+  }
+}
+
 TEST_F(CatchingUp, NothingPagesIfASiteRebootsWhileTwoServersAreOnlyCutOff) {
   send(3);
   cut_off({NodeId::server(0), NodeId::server(1)});
