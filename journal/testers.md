@@ -126,6 +126,7 @@ Merging eight models' work broke things that none of them had seen alone. The in
 These are known and have no bug file:
 
 - A waiting `pool init` exits with 2 if an upper node is added and takes a site meanwhile. It says to try again.
+- Two rests of [W2500](bugs/W2500-restore-counts-too-many-as-lost.md), by reading. If a restore is accepted while its site is away, and that site restarts twice before the servers answer, blocks that were given up may count as lost. And the gaps of a user that attaches to the old run after an adoption, within the 0.9 s of a lease, count as earlier ones.
 - An upper node that crashes within 250 ms of a site's pause may lose the ticket for it.
 - While a site's upper node is away, a server's drain ends once the sites have moved, with no new roll.
 - A cell that goes deaf with under four devices raises no page.
