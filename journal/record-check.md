@@ -105,3 +105,5 @@ The checker was given 19 planted errors in each of two records, and found 18 and
 - **`odd`, 380131: a site was never served again.** That was [H3800](bugs/H3800-site-stays-60-ms-ahead.md), which d9d33d96 mends. 0.7.1 has the same code, but held in one play of that seed, since a seed does not fix the timing.
 - **`grow`, 380119: a new site waited for `pool init`.** That command reads the configuration once. If an upper node is added and takes a site while it waits, it exits with 2, and says that the site "is with an upper node that this pool does not have". The harness did not give it again. The run did not keep the command's output, so this is inferred from the logs, and a separate play showed that exit. The harness now repeats the command after that message, as an operator would. The message is misleading, and is not mended.
 - **Upgrade, 380200: one block in doubt, behind a gap, at a site that had kept its users.** It came under 0.7.1, before the upgrade. The site crashed with four attempts on the air, and its next run released that user. None of the four had an ACK. The manual allows a block in doubt if its site is lost before it can report the outcome, and the checker does not. By reading, 0.8.0 does the same when the next run lacks the last word. Two runs that aimed at it, with 152 faults, did not show it. The flag stands.
+
+The check was played once more after the last change to the programs, on ff338dca, with one fresh seed of each mix from 391000 on. All 16 held, with 1,399 faults. In two of them 92 blocks were lost with all three of their copies, which the promises allow.
