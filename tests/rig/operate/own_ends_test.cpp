@@ -274,6 +274,10 @@ class OwnShapes : public OwnEnds {
       sheet += fmt::format("A,{},{},{},{}\n", one.prbs, one.scs_khz, one.antennas, one.ul_layers);
     folder.write("cells.csv", sheet + "B,51,30,1,1\n");
     carriers = fmt::format("cells: cells.csv, carrier: {{users: {}}}", CabledSite::kUsersPerCarrier);
+#ifdef __SANITIZE_THREAD__
+    // The radio modulates on the site's thread, which here takes most of a slot at the usual stretch.
+    settings = {"--set", "time_scale=400"};
+#endif
   }
 };
 
