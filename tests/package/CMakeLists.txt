@@ -29,8 +29,8 @@ foreach(scenario IN LISTS scenarios)
   cmake_path(GET scenario STEM name)
   installed_test(scenarios.${name} scenario.sh ${name})
 endforeach()
-# Its 400 servers take one thread over three minutes on an idle machine, so it starts first.
-set_tests_properties(scenarios.kestrel-x10 PROPERTIES TIMEOUT 900 COST 900)
+# Its 400 servers take one thread over three minutes on an idle machine, and 13 on a busy one, so it starts first.
+set_tests_properties(scenarios.kestrel-x10 PROPERTIES TIMEOUT 1800 COST 900)
 
 file(GLOB pages CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/docs/*.md)
 foreach(page IN LISTS pages)
