@@ -173,6 +173,8 @@ TEST_F(PoolCommand, RestartsEveryServerThroughEtcdAndFailsOverWithoutIt) {
     restart(server);
     ASSERT_EQ(pool("add", {server.name()}), 0) << text();
     EXPECT_TRUE(rises(server, Counter::rx_on_time));
+    // The manual's next step. That one site uses it does not show that the other may.
+    ASSERT_TRUE(eventually([&] { return counter(server, Counter::awaited_site) == 0; }));
   }
 
   // Frozen, which is worse than dead: every request waits for its time limit.
