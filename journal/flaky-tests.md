@@ -31,6 +31,8 @@
 | `package.outside` | 40 | 200 |
 | `launch.RunTest.DamagedAndMisrouted...` | 200 | 800 |
 | `RuntimeTest.AServersLongTurnDoesNotLookLikeSilence` | 100 us of a turn of 5 ms | 50 ms of 2.5 s |
+| `PoolCommand.RestartsEveryServerThroughEtcd...` | froze the store once one site used the last server, and failed 3 of 58 plays | waits until that server is ready, as the manual says, and failed none of 73 |
+| `OwnShapes.*` under ThreadSanitizer | 100, and failed twice on a busy host, since its radio modulates on the site's thread | 400 |
 | Pools that are started by hand, with traffic that ends | 3 s to start | set up anew with more notice until all nodes are up |
 | `namespaces.*` | stopped at a set time | that time leaves out the host's stalls |
 

@@ -117,6 +117,7 @@ In three runs of all 668 fault tests on c8eddc58, only C1800's failed, each time
 | check | result |
 | --- | --- |
 | 30,000 fresh `ledger` schedules, from seed 8100000, on 4ead6a10 | None broke a promise of safety. One, 8106163, took 1.7 s to empty its servers where 1.5 are allowed, as it does on 0.7.1. That is [H4100](bugs/H4100-orphan-passes-one-gap-a-sync.md) |
+| 30,000 more, from 8300000, after the last change to the programs | None failed |
 | 6,000 of `faults`, `disasters` and `stale`, from 8200000, with `--disk 0.15` | None failed |
 | 92 outside scripts, played by a model that wrote none of the changes | 90 held. One fails in its harness on 0.7.1 too. The other showed [H560](bugs/H560-a-site-holds-up-a-drain.md) again, and holds since that was mended. No controls were played |
 | The clients' own record | [The record check](record-check.md) has it |
