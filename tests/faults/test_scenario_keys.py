@@ -124,8 +124,8 @@ CHANGES: dict[str, tuple[str, ...]] = {
 }
 # A simulation has no wall clock, network card or node that is started by hand.
 FOR_LIVE_NODES = {"time_scale": "3", "history.mb": "off", "fronthaul.vlan": "5", "fronthaul.priority": "5"}
-# Neither is meant to change a figure. tests/sim/fapi_test.cpp and tests/sizing have them.
-TESTED_ELSEWHERE = {"simulation.mac", "simulation.sized_for_cores"}
+# None is meant to change a simulation's figure. tests/sim/fapi_test.cpp, tests/sizing and tests/rig/launch have them.
+TESTED_ELSEWHERE = {"simulation.mac", "simulation.sized_for_cores", "fronthaul.driver"}
 
 BEYOND_THE_MODEL = {
     "channel.doppler_hz",
