@@ -51,6 +51,20 @@ class Upgrade : public Released {
       start(node);
     }
   }
+  /// Spools deliver without the sites. One that is stopped before it has joined, with third copies that it
+  /// cannot know to be synced, rightly exits with 1.
+  void await_safe_sites() const {
+    for (const NodeId site : {NodeId::site(0), NodeId::site(1)}) {
+      ASSERT_TRUE(
+          test::eventually([&] { return text(site.name() + ".log").find(" is up ") != std::string::npos; }));
+      const live::Descriptor file = open_state();
+      const daemon::NodeMemory memory(file);
+      const node::Counters& counters = memory.counters(site);
+      EXPECT_TRUE(test::eventually([&] {
+        return counters.get(node::Counter::joining) == 0 && counters.get(node::Counter::unsafe_users) == 0;
+      })) << text(site.name() + ".log");
+    }
+  }
   /// Returns the history, as `output`.
   void stop_after_deliveries(std::uint64_t count) {
     EXPECT_TRUE(test::eventually([&] {
@@ -150,6 +164,7 @@ TEST_F(UpgradeOfState, TheOnlyCopiesOfBlocksAndTheCountersAreKept) {
   ASSERT_GT(acked.size(), blocks("by-hand.jsonl", "ev", "deliver").size() + 50);
   const std::int64_t heard = json("by-hand/facts/site-0.1.json")["counters"]["acked"];
   start_all(epoch);
+  await_safe_sites();
   stop_after_deliveries(acked.size());
   EXPECT_THAT(statuses, testing::Each(testing::Pair(testing::_, 0)));
   // What the application had not synced when it was killed comes again.
@@ -248,6 +263,7 @@ TEST_P(UpgradeOfCursors, EveryBlockBeyondThemIsDeliveredAndNoCountChangesItsName
              return delivered.contains(block);
            });
   })) << text("upper-0.log");
+  if (GetParam() != Left::kDisks) await_safe_sites();
   stop_after_deliveries(1);
   const Blocks delivered = blocks("output", "ev", "deliver");
   for (const auto& block : acked) {
