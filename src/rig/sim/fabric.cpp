@@ -1,7 +1,6 @@
 #include "rig/sim/fabric.h"
 
 #include <algorithm>
-#include <stdexcept>
 
 #include "fronthaul/ecpri.h"
 #include "protocol/planted.h"
@@ -22,13 +21,6 @@ void add_interval(FronthaulFacts& facts, const NetworkStats& stats) {
   facts.dropped_by_interval.push_back(stats.dropped);
 }
 
-std::vector<std::uint8_t> unsealed(const Packet& packet) {
-  std::vector<std::uint8_t> datagram(packet.size());
-  node::write_envelope(packet.envelope, datagram);
-  std::copy(packet.messages.begin(), packet.messages.end(), datagram.begin() + node::kEnvelopeBytes);
-  return datagram;
-}
-
 // The third copy would hide the bugs that cost a server's copy, so with those a site never gets to supply it.
 bool withholds(const Scenario& scenario, const Packet& packet) {
   using enum protocol::PlantedBug;
@@ -47,7 +39,8 @@ Fabric::Fabric(const Scenario& scenario, const std::filesystem::path& run_dir, A
       agenda_(agenda),
       receiver_(std::move(receiver)),
       links_(scenario.settings),
-      router_(scenario, links_, mix(scenario.seed, kNetworkSeed)) {
+      router_(scenario, links_, mix(scenario.seed, kNetworkSeed)),
+      damager_(scenario.settings.sites) {
   protocol::require_plantable(scenario.settings, true);
   if (!LossLog::is_needed(scenario)) return;
   recorder_.emplace(run_dir.empty() ? history::BufferRecorder(NodeId::the_switch())
@@ -73,22 +66,10 @@ void Fabric::route(const PacketRef& packet) {
     if (tap_) tap_(*packet, delivery);
     if (delivery.at == kNever) continue;
     const bool authentic = delivery.damage == 0;
-    if (!authentic) verify_rejected(*packet, delivery.damage);
-    agenda_.add({delivery.at, &receiver_(delivery.to), authentic ? 0 : kDamaged, packet});
+    agenda_.add({delivery.at, &receiver_(delivery.to), authentic ? 0 : kDamaged,
+                 authentic ? packet : damager_.damage(packet, delivery.damage)});
   }
   if (losses_ && router_.harmed()) losses_->note(packet->envelope, packet->messages);
-}
-
-// An intact datagram always passes its keyed check, so only damaged ones are worth the arithmetic.
-void Fabric::verify_rejected(const Packet& packet, std::uint64_t damage) {
-  if (!sealer_) {
-    sealer_.emplace(node::Keyring::derive(node::Key{}, scenario_.settings.sites),
-                    std::make_shared<node::NonceSource>(0));
-  }
-  std::vector<std::uint8_t> datagram = unsealed(packet);
-  sealer_->seal(datagram);
-  apply_damage(damage, datagram);
-  if (sealer_->open(datagram)) throw std::logic_error("a damaged datagram passed its keyed check");
 }
 
 void Fabric::close_intervals() {

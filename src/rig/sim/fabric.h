@@ -3,12 +3,12 @@
 #include <functional>
 
 #include "history/buffer_recorder.h"
-#include "node/seal.h"
 #include "rig/capture/buffer.h"
 #include "rig/check/run_facts.h"
 #include "rig/network/loss_log.h"
 #include "rig/network/network.h"
 #include "rig/sim/agenda.h"
+#include "rig/sim/damage.h"
 
 namespace ranpool::rig::sim {
 
@@ -51,7 +51,6 @@ class Fabric final : public Process {
 
  private:
   void route(const PacketRef& packet);
-  void verify_rejected(const Packet& packet, std::uint64_t damage);
   void close_intervals();
 
   const Scenario& scenario_;
@@ -63,7 +62,7 @@ class Fabric final : public Process {
   Router router_;
   std::optional<history::BufferRecorder> recorder_;
   std::optional<LossLog> losses_;
-  std::optional<node::Sealer> sealer_;
+  Damager damager_;
   FronthaulFacts closed_;  ///< up to the start of the router's statistics
 
   bool alive_ = false;

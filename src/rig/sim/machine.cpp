@@ -36,6 +36,7 @@ void Machine::start_at(Nanos time) { expect(time, kFirstStart); }
 
 void Machine::start() {
   node_.reset();
+  damaged_.reset();
   world_.map.start(counters_, folder_);
   recorder_.begin_life(++starts_);
   ++life_;
@@ -139,12 +140,20 @@ void Machine::begin_turn() {
   recorder_.set_last_act(now());
 }
 
+bool Machine::lend_damaged(const Packet& packet, Buffer& memory, node::Datagram& datagram) {
+  if (packet.sealed.empty() || id_.kind() != NodeKind::kServer) return false;
+  if (!damaged_) damaged_.emplace(world_.scenario.settings.sites);
+  return damaged_->lend(packet, memory, datagram);
+}
+
 void Machine::hand_in(const Arrival& arrival, node::Node& node) {
   counters_.add(Counter::datagrams_in);
   const Packet& packet = *arrival.packet;
-  if (!arrival.authentic || !packet.envelope.is_for(id_)) return counters_.add(Counter::rejected_datagrams);
-  using Age = live::Senders::Age;
   node::Datagram datagram{packet.envelope, packet.messages, arrival.at};
+  Buffer memory;
+  if (!packet.envelope.is_for(id_) || (!arrival.authentic && !lend_damaged(packet, memory, datagram)))
+    return counters_.add(Counter::rejected_datagrams);
+  using Age = live::Senders::Age;
   const Nanos arrived = clock_ - (now() - arrival.at);
   // The filter would hide a gate that cannot tell old slots from new.
   const Age age = world_.scenario.settings.planted_bug == protocol::PlantedBug::kWrappedSlot

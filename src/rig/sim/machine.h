@@ -10,6 +10,7 @@
 #include "node/node.h"
 #include "protocol/planted.h"
 #include "rig/application/modelled_ledgers.h"
+#include "rig/sim/damage.h"
 #include "rig/sim/lane.h"
 #include "rig/sim/map_client.h"
 #include "rig/sim/modelled_disk.h"
@@ -96,6 +97,7 @@ class Machine : public Actor, public Process, protected node::Host {
   void destroy_node() { node_.reset(); }
 
   void send(Bytes datagram) override;
+  node::Sealer* sealer() final { return damaged_ ? &damaged_->sealer() : nullptr; }
 
  private:
   Life life() const final { return life_; }
@@ -121,6 +123,8 @@ class Machine : public Actor, public Process, protected node::Host {
   node::Disk* disk() final { return &disk_; }
   void happen(Happening& happening) final;
   void receive(Arrival arrival);
+  /// Whether a damaged packet gets past the check that comes before the node.
+  bool lend_damaged(const Packet& packet, Buffer& memory, node::Datagram& datagram);
   void arm_timer();
   void save_lead();
 
@@ -138,6 +142,7 @@ class Machine : public Actor, public Process, protected node::Host {
   std::uint64_t socket_drops_ = 0;
   std::vector<PacketRef> outbox_;
   std::optional<live::Senders> senders_;
+  std::optional<DamagedParcels> damaged_;  ///< from the first that this life gets
 
   Life life_ = 0;    ///< as the node has it, from its state folder
   Life starts_ = 0;  ///< as the history has it, which is the rig's and outlives reboots

@@ -19,6 +19,8 @@ struct Packet : boost::intrusive_ref_counter<Packet, boost::thread_safe_counter>
 
   node::Envelope envelope;
   std::vector<std::uint8_t> messages;
+  /// All of it as it arrives, if a parcel is damaged and the head is not. Otherwise empty.
+  std::vector<std::uint8_t> sealed;
 };
 
 using PacketRef = boost::intrusive_ptr<Packet>;

@@ -274,6 +274,7 @@ void ServerMachine::run(Core& core) {
   const bool ldpc = world().scenario.settings.phy.kind == phy::Config::Kind::kLdpc;
   std::vector<Nanos>& pieces = core.step.pieces;
   const phy::Breaks breaks([&](Nanos cost) { pieces.push_back(cost); });
+  core.work.step.value().job->sealer = sealer();
   const Nanos cost = core.work.step.value().run(phy_);
   const Nanos rest = cost - std::reduce(pieces.begin(), pieces.end());
   if (rest > 0 || pieces.empty()) pieces.push_back(rest);

@@ -58,6 +58,7 @@ class ServerMachine final : public Machine {
     Boot boot() const override { return whole.boot(); }
     void send(Bytes datagram) override;
     void send_in_place(MutableBytes datagram, const Buffer& memory) override;
+    node::Sealer* sealer() override { return whole.sealer(); }
     void submit(node::Job& job) override;
     void hurry() override { machine.scheduler_->hurry(index); }
     Nanos overhead_time() const override { return overhead; }
