@@ -29,6 +29,20 @@ def play(arms: list[subprocess.Popen[str]]) -> list[Pass]:
     return [json.loads(line) for line in lines]
 
 
+def duel(builds: list[str], cpu: int, scenario: str, settings: list[str], passes: int) -> list[list[Pass]]:
+    """Each pass has the figures of each build."""
+    with ExitStack() as stack:
+        words = [str(cpu), scenario, *settings]
+        arms = [
+            stack.enter_context(
+                subprocess.Popen([build, *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            )
+            for build in builds
+        ]
+        play(arms)  # fills the PHY's caches
+        return [play(arms) for _ in range(passes)]
+
+
 def describe(passes: list[Pass], firsts: list[Pass], figure: str) -> str:
     ratios = sorted(one[figure] / first[figure] for one, first in zip(passes, firsts, strict=True))
     cost = statistics.median(one[figure] for one in passes)
@@ -43,16 +57,7 @@ def main() -> None:
     parser.add_argument("--passes", type=int, default=5)
     parser.add_argument("--cpu", type=int, default=max(os.sched_getaffinity(0)))
     given = parser.parse_args()
-    with ExitStack() as stack:
-        words = [str(given.cpu), given.scenario, *given.set]
-        arms = [
-            stack.enter_context(
-                subprocess.Popen([build, *words], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-            )
-            for build in given.builds
-        ]
-        play(arms)  # fills the PHY's caches
-        rounds = [play(arms) for _ in range(given.passes)]
+    rounds = duel(given.builds, given.cpu, given.scenario, given.set, given.passes)
     firsts = [one[0] for one in rounds]
     for index, build in enumerate(given.builds):
         passes = [one[index] for one in rounds]

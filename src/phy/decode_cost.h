@@ -3,8 +3,8 @@
 #include "phy/phy.h"
 
 /// The CPU time that receiving takes, by a model that is fitted to the real receiver
-/// (journal/decode-cost.md). All times are at the speed of one host. Admission scales them by what it
-/// measures.
+/// (journal/decode-cost.md). All times are the reference server's, as in base/prices.h. Admission scales
+/// them by what it measures.
 namespace ranpool::phy {
 
 /// Of a first transmission, in the mean over those that pass and those that fail. `cost` is its total.
@@ -24,7 +24,7 @@ DecodeCost decode_cost(const Config& config, const Pusch& pusch);
 
 /// The LDPC decoder's, for one reception. `flat` says that the channel allows the receiver's flat path.
 Nanos estimation_cost(const Pusch& pusch, bool flat);
-/// For decoding one code block alone.
+/// For decoding one code block alone, before any price.
 float decoder_nanos(const nr::TransportFormat& format, int receptions, bool passed);
 /// For demapping one code block from all receptions, and decoding it. `format` is that of the first.
 Nanos code_block_cost(const Decoding& decoding, const nr::TransportFormat& format, bool flat, bool passed);

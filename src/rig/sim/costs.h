@@ -2,10 +2,10 @@
 
 #include <cstddef>
 
-#include "base/time.h"
+#include "base/prices.h"
 
 /// What a simulated server pays for everything but the physical layer, whose steps bring their own costs.
-/// journal/simulator.md says where each figure comes from.
+/// journal/simulator.md says where each figure comes from. They are before any price: see base/prices.h.
 namespace ranpool::rig::sim {
 
 struct DatagramCost {
@@ -14,6 +14,9 @@ struct DatagramCost {
 
   constexpr Nanos of(std::size_t bytes) const {
     return each + static_cast<Nanos>(per_byte * static_cast<double>(bytes));
+  }
+  constexpr DatagramCost at(double price_each, double price_per_byte) const {
+    return {at_price(price_each, each), price_per_byte * per_byte};
   }
 };
 
@@ -28,6 +31,13 @@ struct TransportCost {
 };
 inline constexpr TransportCost kUdpCost{400, {330, 0.09}, {100, 0.13}, 3500};
 inline constexpr TransportCost kDpdkCost{50, {130, 0.05}, {140, 0.06}, 0};
+
+/// The kernel's part is what a transport costs beyond DPDK, and no price changes that.
+constexpr Nanos cost_of(const TransportCost& transport, DatagramCost TransportCost::*way, double price,
+                        std::size_t bytes) {
+  const Nanos own = (kDpdkCost.*way).of(bytes);
+  return (transport.*way).of(bytes) - own + at_price(price, own);
+}
 
 /// Taking a step from the queue, fetching its job from another core's cache, and completing it.
 inline constexpr Nanos kStepCost = 500;

@@ -19,8 +19,28 @@ constexpr std::uint64_t kStallSeed = 0x7374616C6C;
 // Any other happening is the end of that core's activity.
 constexpr std::uint32_t kRoundAlarm = 1 << 20;
 
-DatagramCost cost_in_turn(const Packet& packet) {
-  return packet.envelope.from.kind() == NodeKind::kServer ? kHandleCost : kKeepCost;
+double price_from(NodeId sender) {
+  return sender.kind() == NodeKind::kServer  ? kPrices.round
+         : sender.kind() == NodeKind::kUpper ? kPrices.downlink
+                                             : kPrices.samples;
+}
+
+Nanos receiving(const TransportCost& transport, const Packet& packet) {
+  return cost_of(transport, &TransportCost::receive, price_from(packet.envelope.from), packet.size());
+}
+
+// The downlink is nearly all of the bytes that go to sites.
+Nanos sending(const TransportCost& transport, const Packet& packet) {
+  const bool is_to_site = crosses_fronthaul(packet.envelope.from, packet.envelope.to);
+  return cost_of(transport, &TransportCost::send, is_to_site ? kPrices.downlink : kPrices.round,
+                 packet.size());
+}
+
+Nanos handling(const Packet& packet) {
+  const NodeId from = packet.envelope.from;
+  return from.kind() == NodeKind::kServer
+             ? kHandleCost.at(kPrices.round, kPrices.simulated_block).of(packet.size())
+             : at_price(price_from(from), kKeepCost.of(packet.size()));
 }
 
 }  // namespace
@@ -152,7 +172,7 @@ void ServerMachine::begin_read(Core& core) {
   for (std::size_t packets = 0; !part.socket.empty() && packets < kReadPackets;) {
     const Packet& packet = *reader.burst.emplace_back(part.socket.pop()).packet;
     packets += pieces_of(packet);
-    if (pieces_of(packet) == 1) cost += transport_.receive.of(packet.size());
+    if (pieces_of(packet) == 1) cost += receiving(transport_, packet);
   }
   reader.has_more = !part.socket.empty();
   reader.spent = slowed(cost);
@@ -170,8 +190,8 @@ void ServerMachine::begin_round(Core& core) {
   const auto has_time = [&] { return cost + to_handle < scheduler_->longest_read(part.index); };
   const auto add = [&](Arrival arrival) {
     const Packet& packet = *part.batch.emplace_back(std::move(arrival)).packet;
-    if (reads_queue || pieces_of(packet) > 1) cost += transport_.receive.of(packet.size());
-    to_handle += cost_in_turn(packet).of(packet.size());
+    if (reads_queue || pieces_of(packet) > 1) cost += receiving(transport_, packet);
+    to_handle += handling(packet);
   };
   while (reads_queue && !part.socket.empty() && has_time()) add(part.socket.pop());
   for (auto oldest = readers.oldest(); oldest && has_time(); oldest = readers.oldest()) {
@@ -195,24 +215,24 @@ void ServerMachine::take_turn(Core& core) {
   node::Node& driven = node().part(part.index);
   if (cores_.size() > 1 && scheduler_->is_shard(part.index))
     scheduler_->readers(part.index).note_round(part.started, part.on_batch);
-  turn_cost_ = kTurnCost;
+  turn_cost_ = at_price(kPrices.round, kTurnCost);
   begin_turn();
   const Nanos time = clock();
   const std::int64_t refused = refusals(part.counters());
   for (const Arrival& arrival : part.batch) {
-    spend_in_turn(cost_in_turn(*arrival.packet).of(arrival.packet->size()));
+    spend_in_turn(handling(*arrival.packet));
     hand_in(arrival, driven);
   }
   part.batch.clear();
   scheduler_->collect(part.index, done_);
   for (node::Job* job : done_) {
-    spend_in_turn(kJobDoneCost);
+    spend_in_turn(at_price(kPrices.simulated_block, kJobDoneCost));
     --part.jobs;
     driven.on_job_done(*job, time);
   }
   done_.clear();
   part.timer = driven.on_time(time);
-  spend_in_turn((refusals(part.counters()) - refused) * kRefusalCost);
+  spend_in_turn((refusals(part.counters()) - refused) * at_price(kPrices.simulated_block, kRefusalCost));
   part.own_counters.fold();
   part.sends.swap(outbox());
   occupy(core, Activity::kTurn, turn_cost_);
@@ -224,19 +244,19 @@ void ServerMachine::spend_in_turn(Nanos cost) {
 }
 
 void ServerMachine::Part::send(Bytes datagram) {
-  machine.spend_in_turn(kComposeCost.of(datagram.size()));
+  machine.spend_in_turn(kComposeCost.at(kPrices.round, kPrices.simulated_block).of(datagram.size()));
   whole.send(datagram);
 }
 
 void ServerMachine::Part::send_in_place(MutableBytes datagram, const Buffer& /*memory*/) {
-  machine.spend_in_turn(kComposeCost.each);
+  machine.spend_in_turn(at_price(kPrices.downlink, kComposeCost.each));
   whole.send(datagram);
 }
 
 void ServerMachine::Part::submit(node::Job& job) {
   if (++jobs > kMaxJobs)
     throw std::logic_error(machine.id().name() + " has more jobs than its runtime holds");
-  machine.spend_in_turn(kSubmitCost);
+  machine.spend_in_turn(at_price(kPrices.simulated_block, kSubmitCost));
   submitted.push_back(&job);
 }
 
@@ -257,7 +277,7 @@ bool ServerMachine::send_next(Core& core) {
     const bool is_new =
         !world().scenario.simulation.bundles || std::ranges::find(part.hops, hop) == part.hops.end();
     if (is_new) part.hops.push_back(hop);
-    occupy(core, Activity::kSending, transport_.send.of(packet.size()) + (is_new ? transport_.packet : 0));
+    occupy(core, Activity::kSending, sending(transport_, packet) + (is_new ? transport_.packet : 0));
     return true;
   }
   part.sends.clear();
