@@ -76,7 +76,7 @@ int compare_with_blanking(const Options& options) {
     const Case& one = cases[at];
     const double blanked = snrs[kArms * at];
     fmt::print("{},{},{},{},{},{},{:.2f}", Interference::kNames[static_cast<int>(one.kind)],
-               one.air.phy.antennas, one.air.phy.streams(),
+               one.air.phy.antennas, one.air.phy.combine_at_radio ? 1 : one.air.phy.antennas,
                rig::Propagation::kModelNames[static_cast<int>(one.air.propagation.model)], one.prbs, one.mcs,
                blanked);
     for (std::size_t arm = 1; arm < kArms; ++arm) {

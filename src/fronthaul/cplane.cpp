@@ -65,7 +65,8 @@ void write_control(EcpriWriter& writer, Slot slot, const Section& section) {
   out.put(PlaneHeader{.eaxc = PlaneHeader::eaxc_of(section.eaxc, 0),
                       .sequence = writer.sequence(section.eaxc, 0).control++,
                       .timing = PlaneHeader::timing_of(section.first_tick(slot), section.first_symbol)},
-          description_count(section), kSectionType, CompressionHeader::of(section.width));
+          description_count(section), kSectionType,
+          CompressionHeader::of(section.width, section.has_layers()));
   describe(section, [&](const Description& description) {
     out.put(description.header, description.coverage,
             static_cast<std::uint16_t>(description.extension != 0 ? kHasExtension : 0));
@@ -81,10 +82,13 @@ std::optional<Section> read_control(Bytes payload, Slot slot, int carrier_prbs) 
   std::uint8_t type = 0;
   CompressionHeader compression;
   if (!reader.get(plane, count, type, compression) || type != kSectionType ||
-      plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() != 0 || !compression.is_allowed()) {
+      plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() != 0 ||
+      !(compression.is_allowed() ||
+        (compression.has_layers() && CompressionHeader::allows(compression.width())))) {
     return std::nullopt;
   }
   Section section{.eaxc = static_cast<std::uint8_t>(plane.carrier()), .width = compression.width()};
+  if (compression.has_layers()) section.form = phy::SampleForm::kLayers;
   section.first_symbol = static_cast<std::uint8_t>(plane.symbol());
   section.ticks = slot % 2 == 0 || plane.is_in(slot) ? 1 : 2;
   if (!plane.is_in(section.first_tick(slot)) || plane.symbol() != section.first_symbol) return std::nullopt;

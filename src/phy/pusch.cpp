@@ -46,14 +46,16 @@ std::uint8_t nearest_mcs(const nr::PuschPdu& pdu) {
 
 Pusch placed(const UplinkCarrier& carrier, Slot slot, UserId user, int transmission, int mcs,
              const nr::PuschPdu& pdu) {
-  Pusch pusch{slot,
-              carrier.id,
-              user,
-              static_cast<std::uint8_t>(transmission),
-              static_cast<std::uint8_t>(mcs),
-              static_cast<std::uint8_t>(carrier.antennas),
-              static_cast<std::uint8_t>(carrier.streams),
-              pdu};
+  Pusch pusch{
+      slot,
+      carrier.id,
+      user,
+      static_cast<std::uint8_t>(transmission),
+      static_cast<std::uint8_t>(mcs),
+      static_cast<std::uint8_t>(carrier.antennas),
+      static_cast<std::uint8_t>(carrier.form == SampleForm::kLayers ? pdu.nr_of_layers : carrier.antennas),
+      carrier.form,
+      pdu};
   const auto tick = static_cast<int>((slot % kSlotsPerFrame + kSlotsPerFrame) % kSlotsPerFrame);
   pusch.pdu.subcarrier_spacing = carrier.subcarrier_spacing;
   pusch.pdu.slot = carrier.subcarrier_spacing == 0 ? tick / 2 : tick;
@@ -67,6 +69,7 @@ Pusch make_pusch(const UplinkCarrier& carrier, Slot slot, UserId user, const Sho
   constexpr unsigned kCellIdentities = 1008;
   const ShortBlock& block = short_block(form.rb_size, form.mcs, form.layers);
   Pusch pusch = placed(carrier, slot, user, form.transmission, form.mcs, {});
+  if (pusch.is_equalised()) pusch.streams = static_cast<std::uint8_t>(form.layers);
   nr::PuschPdu& pdu = pusch.pdu;
   pdu.rnti = static_cast<int>(1 + user % kRntis);
   pdu.data_scrambling_id = pdu.dmrs_scrambling_id = static_cast<int>(carrier.id % kCellIdentities);

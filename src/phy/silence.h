@@ -1,5 +1,8 @@
 #pragma once
 
+#include "nr/modulation/equaliser.h"
+#include "nr/modulation/hearing.h"
+#include "nr/modulation/pusch_samples.h"
 #include "phy/phy.h"
 
 /// Tells a grant that no device used from one that failed (journal/unused-grants.md).
@@ -9,8 +12,7 @@ namespace ranpool::phy {
 /// nr::Equaliser's, from before layers are separated.
 bool could_be_noise(const Pusch& pusch, float snr);
 
-/// Whether the pilots' subcarriers are far stronger than the empty ones between them. Then a device has sent,
-/// even if its DM-RS is not the granted one. False if the PDU leaves none empty.
-bool has_other_pilots(const Reception& reception);
+/// The `equaliser` was estimated from these `samples`, in the pool or in the radio unit.
+nr::Hearing hear(const Pusch& pusch, const nr::Equaliser& equaliser, const nr::PuschSamples& samples);
 
 }  // namespace ranpool::phy

@@ -46,12 +46,15 @@ Term word_term(std::string_view name, std::uint64_t word) {
   return {name, static_cast<std::int64_t>(mix(0, word) & kMostDigest), kMostDigest};
 }
 
+int antennas_sent(const Settings& s, int antennas) { return s.phy.combine_at_radio ? 0 : antennas; }
+
 std::uint64_t carriers_digest(const Settings& s) {
   std::uint64_t digest = 0;
   for (CarrierId id = 0; id < s.each_carrier.size(); ++id) {
     const Carrier& its = s.each_carrier[id];
-    for (const int value : {its.prbs, its.scs_khz, static_cast<int>(its.duplex), s.streams_of(id),
-                            its.ul_layers, its.dl_layers, static_cast<int>(its.block_check)})
+    for (const int value :
+         {its.prbs, its.scs_khz, static_cast<int>(its.duplex), antennas_sent(s, its.antennas), its.ul_layers,
+          its.dl_layers, static_cast<int>(its.block_check)})
       digest = mix(digest + 1, value);
   }
   return digest;
@@ -111,8 +114,8 @@ auto terms_of(const Settings& s, std::uint32_t version) {
       Term{"fronthaul.site_gbps", std::llround(s.site_gbps * 1000), 100'000, 1000},
       digest_term("carrier.tdd", s.tdd_pattern),
       digest_term(kPlacement, first.site_weights),
-      Term{"count of uplink streams (from carrier.antennas and radio.combining)", s.phy.streams(),
-           nr::kMaxAntennas},
+      Term{"count of uplink streams (from carrier.antennas and radio.combining)",
+           antennas_sent(s, s.phy.antennas), nr::kMaxAntennas},
       Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000},
       Term{kCarriers, static_cast<std::int64_t>(carriers_digest(first) & kMostDigest), kMostDigest},
       digest_term(kFibres, first.site_fibre),

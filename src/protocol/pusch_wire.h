@@ -12,7 +12,7 @@ namespace ranpool::protocol {
 
 inline phy::UplinkCarrier uplink_carrier(const Settings& settings, CarrierId id) {
   const Carrier carrier = settings.carrier(id);
-  return {id, carrier.numerology(), carrier.antennas, settings.streams_of(id)};
+  return {id, carrier.numerology(), carrier.antennas, settings.phy.form()};
 }
 
 struct PackedPusch {
@@ -32,7 +32,7 @@ struct CheckedPusch {
 };
 
 /// These take any values, and apply the rules that hold on the widest carrier with that spacing and those
-/// streams. `transmission` is in range.
+/// antennas. `transmission` is in range.
 CheckedPusch check_pusch(const phy::UplinkCarrier& carrier, Slot slot, UserId user,
                          const phy::ShortPusch& form, int rv_index);
 CheckedPusch check_pusch(const phy::UplinkCarrier& carrier, Slot slot, UserId user, const nr::PuschPdu& pdu,

@@ -10,7 +10,7 @@ namespace ranpool::protocol {
 /// When the sites send one tick's samples. Each spreads its own evenly, so the window's length says how many
 /// bytes the tick may have of the link and of each port.
 struct SampleWindow {
-  Nanos start = 0;  ///< from the slot's end. Before that, only its first kEarlySymbols are sent
+  Nanos start = 0;  ///< from Timing::samples_ready. Before that, only its first kEarlySymbols are sent
   Nanos length = kSlotTime;
 
   Nanos end() const { return start + length; }
@@ -32,6 +32,15 @@ struct Pace {
   constexpr auto fields() { return std::tie(slot, window); }
 };
 
+/// Owner, once the dealer has told it what all sites ask: the link and the ports have room for the slot's
+/// samples in this much of their window (journal/early-samples.md).
+struct Haste {
+  static constexpr std::uint8_t kType = 163;
+  Slot slot = 0;
+  Nanos time = 0;
+  constexpr auto fields() { return std::tie(slot, time); }
+};
+
 /// How far the pool's windows are on the way from the plain ones to the longest.
 using Stretch = std::uint8_t;
 inline constexpr Stretch kUnknownStretch = 0;  ///< no load has been seen yet, so it counts as full
@@ -47,6 +56,8 @@ class SampleWindows {
   SampleWindow at(Slot tick, Stretch stretch) const;
   /// The most by which any tick's last sample is later than in the plain window.
   Nanos delay(Stretch stretch) const;
+  /// Whether the link may idle after the tick's plain window. So may the cores before it.
+  bool stands_out(Slot tick) const { return full(tick).length > kSlotTime; }
   /// The least at which the tick's window is this long, or as long as it gets.
   Stretch stretch_for(Slot tick, Nanos length) const;
 

@@ -9,6 +9,12 @@ namespace {
 
 constexpr Nanos kCopyHop = micros(40);
 
+// What one core needs for a full carrier of four antennas in a fading channel (journal/equalised-layers.md).
+Nanos time_to_equalise(const Settings& settings) {
+  constexpr Nanos kForEachLayer = micros(150);
+  return settings.phy.combine_at_radio ? kForEachLayer * settings.ul_layers : 0;
+}
+
 Nanos percent(Nanos span, int share) { return std::max<Nanos>(span, 0) * share / 100; }
 
 Timing::Round round_in(Nanos opens, Nanos span) {
@@ -20,7 +26,8 @@ Timing::Round round_in(Nanos opens, Nanos span) {
 Timing::Timing(const Settings& settings)
     : plan_sent(-settings.plan_lead_slots * kSlotTime),
       uplink{},
-      samples_due(2 * kSlotTime + settings.fibre_delay),
+      samples_ready(kSlotTime + time_to_equalise(settings.as_founded())),
+      samples_due(samples_ready + kSlotTime + settings.fibre_delay),
       deadline(kSlotTime + settings.deadline),
       submitted(-settings.downlink_lead_slots * kSlotTime),
       downlink{},

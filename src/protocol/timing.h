@@ -20,9 +20,10 @@ struct Timing {
   Round uplink;
   Nanos grants;           ///< the owner's wait no longer for a downlink datagram to ride with
   Nanos cover_admission;  ///< the standby admits if the owner has not
+  Nanos samples_ready;    ///< the slot's end, and the time that a site has to equalise if it does
   Nanos samples_window;   ///< over which a site paces them: a slot, unless the deadline is short
   Nanos samples_due;      ///< the last of them reaches the servers, unless their window is stretched
-  Nanos longest_window;   ///< from the slot's end, no SampleWindow ends later
+  Nanos longest_window;   ///< from `samples_ready`, no SampleWindow ends later
   Nanos verdicts;         ///< ACKs wait no longer for the rest of their site's
   Nanos finish_target;    ///< admission means the work to be done by now
   Nanos hedge;            ///< the partner decodes whatever has no result

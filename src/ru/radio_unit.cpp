@@ -160,6 +160,9 @@ class RadioUnit final : public node::Node {
         case Pace::kType:
           return for_each_entry<Pace>(payload,
                                       [&](const auto& pace) { return uplink_.on_pace(datagram, pace); });
+        case Haste::kType:
+          return for_each_entry<Haste>(payload,
+                                       [&](const auto& haste) { return uplink_.on_haste(datagram, haste); });
         case Verdict::kType:
           return for_each_entry<Verdict>(payload, [&](const auto& verdict) {
             return is_plausible(verdict.attempt.slot) && uplink_.on_verdict(datagram, verdict);

@@ -23,6 +23,7 @@ class Uplink {
   /// Messages for a slot that is over are ignored. These return whether the message was good.
   bool on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section);
   bool on_pace(const node::Datagram& datagram, const protocol::Pace& pace);
+  bool on_haste(const node::Datagram& datagram, const protocol::Haste& haste);
   bool on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal);
   bool on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict);
   bool on_measurement(const protocol::Measurement& measured);
@@ -55,6 +56,7 @@ class Uplink {
     Slot slot = slot_at(kLongAgo);
     protocol::Pair pair;
     protocol::SampleWindow window;
+    Nanos haste = kNever;  ///< as protocol::Haste::time
     ArenaArray<Attempt> attempts;
     std::size_t undecided = 0;
     PlanLimit::Tally granted;
@@ -83,6 +85,7 @@ class Uplink {
   bool receive(OpenSlot& open, std::uint8_t symbols);
   void start_early(OpenSlot& open);
   void start_stream(OpenSlot& open);
+  static void put_widest_first(OpenSlot& open);
   /// These do what is due, and return when there is more to do.
   Nanos foresee(OpenSlot& open);
   Nanos capture(OpenSlot& open);

@@ -158,7 +158,7 @@ TEST_F(Kept, OpensWhatEarlierReleasesKeptAsOfRunZero) {
   kept.reset();
   std::ranges::fill(cell.kept, 0);
   const std::size_t pages = (KeptMemory::released_bytes(settings) - 64) / (8 + 1024);
-  const fake::Block samples = fake::random_bytes(9, phy::sample_bytes(settings.phy.streams(), 3, 9));
+  const fake::Block samples = fake::random_bytes(9, phy::sample_bytes(settings.phy.antennas, 3, 9));
   ASSERT_GT(samples.size(), 1024 - 40);
   // Joined, and two pages touched. Their links. A label of 40 bytes with garbage in its padding.
   const std::array<std::uint32_t, 2> header = {1, 2};
@@ -179,7 +179,7 @@ TEST_F(Kept, OpensWhatEarlierReleasesKeptAsOfRunZero) {
   kept->write_record(*block, record.data());
   KeptAttempt attempt;
   ASSERT_TRUE(WireReader(record).get(attempt));
-  EXPECT_EQ(attempt.streams(), settings.phy.streams());
+  EXPECT_EQ(attempt.antennas(), settings.phy.antennas);
 
   memory->set_origin(1, 0, 1, kRun);
   release({1, 5});

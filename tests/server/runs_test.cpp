@@ -190,10 +190,10 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
     snr_db = change.snr_db;
   };
   const phy::Pusch sent = cell.add(kSlot, kUser, 0, kPrbs).pusch;
-  const auto streams = static_cast<std::uint8_t>(change.then.streams());
-  const std::size_t size = wire_size<KeptAttempt>() + phy::sample_bytes(streams, kPrbs, kWidth);
+  const std::size_t size = wire_size<KeptAttempt>() + phy::sample_bytes(sent, kWidth);
   fake::Block record(size + phy::kReadPadding);
-  KeptAttempt kept{kSlot, {0, kPrbs, sent.mcs}, kWidth, streams};
+  KeptAttempt kept{kSlot, {0, kPrbs, sent.mcs}, kWidth, sent.antennas};
+  if (sent.is_equalised()) kept.carrier |= KeptAttempt::kLayers;
   if (change.check_then == BlockCheck::kCrc) kept.carrier |= KeptAttempt::kCrcOnly;
   WireWriter(record.data()).put(kept);
   const ru::UplinkSection section{sent, kWidth,
@@ -225,6 +225,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Change{"fewer_antennas", {.antennas = 4}, {.antennas = 2}},
                     Change{"more_antennas", {}, {.antennas = 4}},
                     Change{"combined_now", {.antennas = 2}, {.antennas = 2, .combine_at_radio = true}},
+                    Change{"equalised_then", {.antennas = 2, .combine_at_radio = true}, {.antennas = 2}},
                     Change{"crc_only_then", {}, {}, 106, 35, BlockCheck::kCrc},
                     Change{"crc_only_now", {}, {}, 106, 35, BlockCheck::kPool, BlockCheck::kCrc},
                     Change{"tunable_then", {.kind = phy::Config::Kind::kTunable}, {}},

@@ -89,7 +89,7 @@ class PhyLink final : public rig::Devices {
   };
 
   phy::UplinkCarrier carrier_of(CarrierId id) const {
-    return {id, subcarrier_spacing, config_.antennas, config_.streams()};
+    return {id, subcarrier_spacing, config_.antennas, config_.form()};
   }
 
   void start(const phy::Pusch& pusch) {

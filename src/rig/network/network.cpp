@@ -161,7 +161,7 @@ std::optional<Nanos> Router::cross_port(Link& link, NodeId node, std::size_t byt
 std::optional<Nanos> Router::cross_shared(bool uplink, std::size_t bytes, Nanos now) {
   const Link::Rate rate = rate_of(scenario_->settings.link_gbps, true, {}, now);
   Link& link = uplink ? links_->uplink_ : links_->downlink_;
-  const auto passage = link.carry(bytes, now, rate, scenario_->switch_buffer_bytes);
+  const auto passage = link.carry(bytes, now, rate, scenario_->settings.switch_buffer_bytes);
   if (!passage) {
     ++stats_.dropped;
     return std::nullopt;

@@ -116,7 +116,7 @@ Json chart_data(const RunContext& run, const Findings& findings) {
           {"latency_tail", latency_tail(run, findings)},
           {"server_busy", servers},
           {"link_gbps", uplink_capacity_gbps(run.scenario)},
-          {"buffer_kb", run.scenario.switch_buffer_bytes / 1024.0},
+          {"buffer_kb", run.scenario.settings.switch_buffer_bytes / 1024.0},
           {"failover_step_us", FailoverFindings::kStep / micros(1)},
           {"failovers", failovers}};
 }

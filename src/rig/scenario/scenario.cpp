@@ -153,7 +153,7 @@ void refuse_what_the_decoder_ignores(const Scenario& scenario, const Values& val
 
 void check_switch(const Scenario& scenario, const Values& values) {
   const protocol::Settings& s = scenario.settings;
-  if (scenario.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
+  if (s.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
     config::fail(values, {"fronthaul.buffer_kb", "fronthaul.mtu"},
                  fmt::format("the switch queue cannot hold one packet of {} bytes", s.mtu));
   }

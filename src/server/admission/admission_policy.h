@@ -66,6 +66,8 @@ class AdmissionPolicy {
 
   /// When the sites are to send what they are granted.
   virtual protocol::SampleWindow samples(Slot /*slot*/) const { return {}; }
+  /// As protocol::Haste::time once the dealer has answered, or 0.
+  virtual Nanos haste(Slot /*slot*/) const { return 0; }
   /// The share of the link that the pool has granted for this slot.
   virtual double downlink_use(Slot /*slot*/) const { return 0; }
   /// The work that could be added now without making any admitted slot late.

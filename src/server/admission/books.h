@@ -31,6 +31,14 @@ struct alignas(64) WindowPage {
   SlotCounter site_time;  ///< the longest that a site's own link would take
 };
 
+/// What decides how soon the sites may send one slot's samples.
+struct alignas(64) HastePage {
+  SlotCounter asked;  ///< these two as in protocol::SlotDemand
+  SlotCounter share;
+  SlotCounter reported;  ///< how much of `asked` the dealer knows of
+  SlotCounter length;    ///< as in protocol::Haste, from the dealer's answer
+};
+
 /// One slot of the host's port, in bytes.
 struct alignas(64) PortPage {
   SlotCounter own;
@@ -57,6 +65,7 @@ struct HostBooks {
         path(slots),
         trips(slots),
         window(slots),
+        haste(slots),
         windows(settings) {}
 
   /// When the sites send a slot's samples. That of a slot without a plan yet may still change.
@@ -73,6 +82,7 @@ struct HostBooks {
   SlotRing<PathPage> path;
   RoundTrips trips;
   SlotRing<WindowPage> window;
+  SlotRing<HastePage> haste;
   protocol::SampleWindows windows;
   alignas(64) std::atomic<protocol::Stretch> stretch =
       protocol::kUnknownStretch;              ///< as the dealer last said

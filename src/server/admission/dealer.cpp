@@ -107,7 +107,10 @@ void add_report(LinkReport& sum, const LinkReport& report) {
               std::max(sum.news.stretch, report.news.stretch),
               std::max(sum.news.needed, report.news.needed),
               std::max(sum.news.barred, report.news.barred),
-              sum.news.queued.with(report.news.queued)};
+              sum.news.queued.with(report.news.queued),
+              {on_wire(std::int64_t{sum.news.demand.asked} + report.news.demand.asked),
+               on_wire(std::int64_t{sum.news.demand.share} + report.news.demand.share),
+               std::max(sum.news.demand.port_time, report.news.demand.port_time)}};
 }
 
 void Dealer::close(Table& table, int tier) {

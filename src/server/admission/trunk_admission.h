@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/admission/admission_policy.h"
+#include "server/admission/hastener.h"
 #include "server/admission/link_arbiter.h"
 #include "server/admission/link_governor.h"
 #include "server/admission/shard_cores.h"
@@ -42,6 +43,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   void take_offer(Request& request) override;
   void on_offer_failed(const Request& request) override { stretcher_.on_offer_failed(request); }
   protocol::SampleWindow samples(Slot slot) const override { return books_.samples(slot); }
+  Nanos haste(Slot slot) const override { return hastener_.length(slot); }
   double downlink_use(Slot slot) const override { return way_of(Direction::kDownlink).link.use(slot); }
   Nanos slack() const override { return cores_.lane(0).slack(); }
   bool has_spare_time() const override { return has_spare_time_; }
@@ -90,6 +92,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   ShardCores cores_;
   LinkGovernor governor_;
   Stretcher stretcher_{settings_, books_};
+  Hastener hastener_{settings_, books_};
   std::array<Way, 2> ways_;
   std::vector<int> home_sites_;            ///< the shard's that have this server first in their list
   std::vector<Slot> heard_;                ///< by site

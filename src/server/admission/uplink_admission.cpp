@@ -309,6 +309,13 @@ void UplinkAdmission::tell(UplinkSlot& slot) const {
                               on_wire(admission.granted.jobs), on_wire(admission.granted.packets)});
 }
 
+// It mostly rides with the grants, or with the downlink.
+void UplinkAdmission::hasten(const UplinkSlot& slot) const {
+  if (!slot.is_owner || slot.attempts.empty()) return;
+  if (const Nanos length = policy_.haste(slot.slot); length > 0)
+    parts_.sites.to(*slot.site, refusals_.time_of(slot.slot)).add(protocol::Haste{slot.slot, length});
+}
+
 void UplinkAdmission::on_load(NodeId partner, const protocol::SlotLoad& load) {
   UplinkSlot* slot = slots_.find(load.site, load.slot);
   if (slot == nullptr || slot->partner != partner) return;
@@ -392,7 +399,10 @@ Nanos UplinkAdmission::on_time() {
     tell(*slot);
   }
   urgent_.clear();
-  wake = std::min(wake, each_slot(grants_, [&](UplinkSlot& slot) { tell(slot); }));
+  wake = std::min(wake, each_slot(grants_, [&](UplinkSlot& slot) {
+                    hasten(slot);
+                    tell(slot);
+                  }));
   return std::min(wake, each_slot(refusals_, [&](UplinkSlot& slot) {
                     if (!slot.admission.refusals_wait) return;
                     for (Attempt& attempt : slot.attempts) {

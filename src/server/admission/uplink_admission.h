@@ -45,6 +45,7 @@ class UplinkAdmission {
   /// The partner is told at the end of the turn, and the site must have been by then.
   void tell_now(UplinkSlot& slot);
   void tell(UplinkSlot& slot) const;
+  void hasten(const UplinkSlot& slot) const;
 
   Parts parts_;
   AdmissionPolicy& policy_;

@@ -145,7 +145,7 @@ planted_bug: no_room_at_the_mark
   EXPECT_EQ(s.settings.soft_state, protocol::SoftState::kNone);
   EXPECT_EQ(s.settings.fibre_delay, micros(50));
   EXPECT_EQ(s.settings.fixed_width, 9);
-  EXPECT_EQ(s.switch_buffer_bytes, 65536);
+  EXPECT_EQ(s.settings.switch_buffer_bytes, 65536);
   EXPECT_EQ(s.traffic.snr_high_db, 12);
   EXPECT_EQ(s.settings.planted_bug, protocol::PlantedBug::kNoRoomAtTheMark);
   EXPECT_EQ(to_yaml(parse_scenario(to_yaml(s))), to_yaml(s));
