@@ -1,7 +1,8 @@
 #include "nr/coding/mcs.h"
 
 #include <algorithm>
-#include <cmath>
+#include <bit>
+#include <cstdint>
 
 #include "nr/coding/arithmetic.h"
 
@@ -19,14 +20,25 @@ constexpr std::array<int, 93> kSmallSizes = {
 
 constexpr int kMaxElementsPerPrb = 156;
 
-int small_size(double information) {
-  const int step = 1 << std::max(3, std::ilogb(std::max(information, 1.0)) - 6);
-  return *std::ranges::lower_bound(kSmallSizes, static_cast<int>(information) / step * step);
+/// The least of those that holds so many bytes.
+constexpr auto kSmallSizeFor = [] {
+  std::array<std::uint16_t, kSmallSizes.back() / 8 + 1> sizes{};
+  for (int bytes = 0; bytes < std::ssize(sizes); ++bytes)
+    sizes[bytes] = *std::ranges::lower_bound(kSmallSizes, 8 * bytes);
+  return sizes;
+}();
+
+int whole_log2(int value) { return static_cast<int>(std::bit_width(static_cast<unsigned>(value))) - 1; }
+
+// The steps are whole bits, so the information's fraction never changes how it rounds.
+int small_size(int information) {
+  const int step = 1 << std::max(3, whole_log2(information) - 6);
+  return kSmallSizeFor[(information & -step) / 8];
 }
 
-int large_size(double information, double rate) {
-  const int step = 1 << (std::ilogb(information - 24) - 5);
-  const int bits = 24 + std::max(3840, step * static_cast<int>(std::lround((information - 24) / step)));
+int large_size(int information, double rate) {
+  const int step = 1 << (whole_log2(information - 24) - 5);
+  const int bits = 24 + std::max(3840, (information - 24 + step / 2) & -step);
   int code_blocks = 1;
   if (rate <= 256) {
     code_blocks = divide_up(bits, 3816);
@@ -40,7 +52,8 @@ int large_size(double information, double rate) {
 
 int transport_block_size(Mcs mcs, int prbs, int elements_per_prb) {
   const double information = std::min(elements_per_prb, kMaxElementsPerPrb) * prbs * mcs.qm * mcs.rate / 1024;
-  return information <= kSmallSizes.back() ? small_size(information) : large_size(information, mcs.rate);
+  const auto whole = static_cast<int>(information);
+  return information <= kSmallSizes.back() ? small_size(whole) : large_size(whole, mcs.rate);
 }
 
 }  // namespace ranpool::nr
