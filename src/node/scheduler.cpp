@@ -171,14 +171,16 @@ std::optional<Scheduler::Work> Scheduler::end_step(const Work& work, Nanos spent
   return finish ? std::optional(Work{work.part, finish}) : std::nullopt;
 }
 
-void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog) {
+void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog, bool is_pressed) {
   Part& ended = parts_[part];
   const Nanos started = ended.started.load(kRelaxed);
   if (is_shard(part)) cores_[core].rests_until = now + std::min(now - started, kLongestRest);
   ended.length += (std::min(now - started, kLongestInterval) - ended.length) / kRoundsAveraged;
   const Nanos longest = std::clamp(shape_.window / kIntervalsInWindow, kRoundInterval, kLongestInterval);
-  const Nanos interval = std::clamp(kIntervalPerLength * ended.length, kShortestInterval, longest);
-  ended.interval.store(interval, kRelaxed);
+  const Nanos interval = is_pressed
+                             ? kPressedInterval
+                             : std::clamp(kIntervalPerLength * ended.length, kShortestInterval, longest);
+  ended.poll_interval.store(is_pressed ? interval : std::max(interval, kRoundInterval), kRelaxed);
   ended.has_long_rounds.store(ended.length > kLongRound, kRelaxed);
   const Nanos soonest = started + (is_shard(part) ? interval : kHeartbeatPatience);
   ended.due = has_backlog ? now : std::clamp(wake, soonest, kNever - kSlotTime);
@@ -198,7 +200,7 @@ void Scheduler::lower_due(Part& part, Nanos due) {
 // Polls that find nothing still set when the next one comes, even in the simulator, which skips them.
 void Scheduler::poll(int part, Nanos now) {
   const Nanos started = parts_[part].started.load(kRelaxed);
-  const Nanos interval = std::max(parts_[part].interval.load(kRelaxed), kRoundInterval);
+  const Nanos interval = parts_[part].poll_interval.load(kRelaxed);
   lower_due(parts_[part], started + std::max<Nanos>((now - started + interval - 1) / interval, 1) * interval);
 }
 

@@ -27,6 +27,8 @@ class Scheduler {
   static constexpr Nanos kRoundInterval = micros(60);
   /// The same for a shard's timer.
   static constexpr Nanos kShortestInterval = micros(35);
+  /// The same for all three while the shard is pressed.
+  static constexpr Nanos kPressedInterval = micros(25);
   /// A round leaves the rest of a backlog to the next, so that what it has to send does not wait for all of
   /// it.
   static constexpr Nanos kLongestRead = micros(50);
@@ -61,8 +63,9 @@ class Scheduler {
   /// At a break in a step: a part whose round cannot wait for the step's end, since a takeover may hang on
   /// it. The core then owes `end_round`.
   std::optional<int> next_urgent(int core, Nanos now);
-  /// `wake` is when the part wants its next turn if nothing arrives.
-  void end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog = false);
+  /// `wake` is when the part wants its next turn if nothing arrives. `is_pressed` is as in Node.
+  void end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog = false,
+                 bool is_pressed = false);
   /// Returns the job's `finish` if this was its last task. The same core runs that next.
   std::optional<Work> end_step(const Work& work, Nanos spent, Nanos clock);
   void end_read(const Work& work);
@@ -108,7 +111,7 @@ class Scheduler {
     std::atomic<bool> hurried = false;
     std::atomic<bool> has_news = false;
     std::atomic<Nanos> started = kLongAgo;
-    std::atomic<Nanos> interval = 0;
+    std::atomic<Nanos> poll_interval = kRoundInterval;
     std::atomic<bool> has_long_rounds = false;
     Nanos length = 0;           ///< of its recent rounds
     bool follows_news = false;  ///< its present round

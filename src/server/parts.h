@@ -26,42 +26,73 @@ struct Parts {
   }
 };
 
-/// One `T` for each of this server's sites and each open slot. `T` says which slot it holds.
+/// One `T` for each of this server's sites and each open slot. `T` says which slot it holds. Its timers ask
+/// for a turn only for the slots that need one.
 template <typename T>
 class SiteSlots {
  public:
-  explicit SiteSlots(const Parts& parts) : sites_(parts.sites), open_slots_(parts.context.timing.open_slots) {
-    for (const Site& site : sites_.all()) at(site, 0);
+  explicit SiteSlots(const Parts& parts) : sites_(parts.sites), opened_(parts.context.timing.open_slots) {
+    std::ranges::fill(opened_, kNone);
+    while (rings_.size() < sites_.all().size()) rings_.emplace_back(opened_.size());
   }
 
+  /// The place in which to open that slot.
   T& at(const Site& site, Slot slot) {
-    while (rings_.size() <= site.place) rings_.emplace_back(open_slots_);
+    while (rings_.size() <= site.place) rings_.emplace_back(opened_.size());
+    opened_[slot] = std::max(opened_[slot], slot);
+    newest_ = std::max(newest_, slot);
     return rings_[site.place][slot];
   }
   T* find(int site_index, Slot slot) {
     const Site* site = sites_.find(site_index);
-    return site != nullptr && at(*site, slot).site != nullptr && at(*site, slot).slot == slot
-               ? &at(*site, slot)
-               : nullptr;
+    if (site == nullptr || site->place >= rings_.size()) return nullptr;
+    T& place = rings_[site->place][slot];
+    return holds(place, slot) ? &place : nullptr;
   }
   template <typename Visit>
   void for_each_in(Slot slot, Visit&& visit) {
+    if (opened_[slot] < slot) return;
     for (SlotRing<T>& ring : rings_) {
-      if (ring[slot].site != nullptr && ring[slot].slot == slot) visit(ring[slot]);
+      if (holds(ring[slot], slot)) visit(ring[slot]);
     }
   }
   /// The slot, and any older one that a stall left in its place.
   template <typename Visit>
   void for_each_ending(Slot slot, Visit&& visit) {
+    if (opened_[slot] == kNone) return;
+    if (opened_[slot] <= slot) opened_[slot] = kNone;
     for (SlotRing<T>& ring : rings_) {
       if (ring[slot].site != nullptr && ring[slot].slot <= slot) visit(ring[slot]);
     }
   }
 
+  /// As SlotTimer::advance, but returns the time of the next slot in which some `T` `wants` a visit.
+  template <typename Visit, typename Wants>
+  Nanos advance(SlotTimer& timer, Nanos now, Visit&& visit, Wants&& wants) {
+    for (Slot slot = slot_at(timer.advance(now, visit) - timer.time_of(0)); slot <= newest_; ++slot) {
+      if (opened_[slot] == slot && std::ranges::any_of(rings_, [&](const SlotRing<T>& ring) {
+            return holds(ring[slot], slot) && wants(ring[slot]);
+          }))
+        return timer.time_of(slot);
+    }
+    return kNever;
+  }
+  /// The same for the timer that ends them all, with `for_each_ending`.
+  template <typename Visit>
+  Nanos end(SlotTimer& timer, Nanos now, Visit&& visit) {
+    return advance(
+        timer, now, [&](Slot slot) { for_each_ending(slot, visit); }, [](const T&) { return true; });
+  }
+
  private:
+  static constexpr Slot kNone = slot_at(kLongAgo);
+
+  static bool holds(const T& place, Slot slot) { return place.site != nullptr && place.slot == slot; }
+
   Sites& sites_;
-  Slot open_slots_;
-  std::deque<SlotRing<T>> rings_;
+  SlotRing<Slot> opened_;  ///< the latest that any site has opened in each place, until it ends
+  Slot newest_ = kNone;
+  std::vector<SlotRing<T>> rings_;
 };
 
 }  // namespace ranpool::server

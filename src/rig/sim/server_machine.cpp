@@ -285,7 +285,8 @@ bool ServerMachine::send_next(Core& core) {
   part.sent = 0;
   // As in the live runtime, a queue is read once a slot even while the node's clock stands still.
   const Nanos wake = std::min(part.timer - clock_offset(), now() + kSlotTime);
-  scheduler_->end_round(index_of(core), part.index, now(), wake, part.has_backlog);
+  scheduler_->end_round(index_of(core), part.index, now(), wake, part.has_backlog,
+                        node().part(part.index).is_pressed());
   poll_if_needed(part, part.started);
   return false;
 }

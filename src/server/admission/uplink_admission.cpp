@@ -382,13 +382,16 @@ void UplinkAdmission::bar(UplinkSlot& slot, Cause cause) {
 
 Nanos UplinkAdmission::on_time() {
   const Nanos now = parts_.context.now;
-  const auto each_slot = [&](SlotTimer& timer, const auto& visit) {
-    return timer.advance(now, [&](Slot number) { slots_.for_each_in(number, visit); });
+  const auto always = [](const UplinkSlot& /*slot*/) { return true; };
+  const auto each_slot = [&](SlotTimer& timer, const auto& wants, const auto& visit) {
+    return slots_.advance(
+        timer, now, [&](Slot number) { slots_.for_each_in(number, visit); }, wants);
   };
-  Nanos wake = cover_.advance(now, [&](Slot number) {
+  const auto cover_all = [&](Slot number) {
     guard(number);
     slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot); });
-  });
+  };
+  Nanos wake = slots_.advance(cover_, now, cover_all, always);
   wake = std::min(wake, parts_.admission.collect(Direction::kUplink, [&](std::span<const Request> answers) {
     for (const Request& request : answers) on_answer(request);
   }));
@@ -399,11 +402,12 @@ Nanos UplinkAdmission::on_time() {
     tell(*slot);
   }
   urgent_.clear();
-  wake = std::min(wake, each_slot(grants_, [&](UplinkSlot& slot) {
+  wake = std::min(wake, each_slot(grants_, always, [&](UplinkSlot& slot) {
                     hasten(slot);
                     tell(slot);
                   }));
-  return std::min(wake, each_slot(refusals_, [&](UplinkSlot& slot) {
+  const auto refusals_wait = [](const UplinkSlot& slot) { return slot.admission.refusals_wait; };
+  return std::min(wake, each_slot(refusals_, refusals_wait, [&](UplinkSlot& slot) {
                     if (!slot.admission.refusals_wait) return;
                     for (Attempt& attempt : slot.attempts) {
                       const State state = attempt.admission.state;

@@ -22,7 +22,8 @@ struct Attempt {
   bool has_entry = false;
   bool mine = false;  ///< the samples name this server's grant
   bool started = false;
-  bool resolved = false;  ///< either server has a result
+  bool resolved = false;        ///< either server has a result
+  bool is_outstanding = false;  ///< Outstanding counts it
   bool passed = false;
   bool kept = false;
   bool in_flight = false;
