@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace ranpool::live {
 namespace {
 constexpr std::size_t kMaxDatagrams = 2048;
@@ -29,6 +31,9 @@ void Outbox::add_in_place(MutableBytes datagram, const Buffer& memory, Nanos clo
   }
   datagrams_.emplace_back(MutableBytes(datagram.data(), datagram.size() + node::kTagBytes), clock_offset);
   held_.push_back(memory);
+  // A job wrote it a while ago, maybe on another core. Sealing writes the envelope and the tag.
+  prefetch_to_write(datagram.data(), node::kEnvelopeBytes);
+  prefetch_to_write(datagram.data() + datagram.size(), node::kTagBytes);
 }
 
 void Outbox::flush(std::optional<Nanos> now) {

@@ -13,6 +13,8 @@ void require_dpdk() {
   throw InputError("fronthaul.transport is dpdk, and this program lacks it: run `scripts/build --dpdk`");
 }
 
+void require_zero_copy_memif() { require_dpdk(); }
+
 int dpdk_megabytes(const DpdkOptions& /*options*/) { return 0; }
 
 std::vector<std::unique_ptr<Port> > open_dpdk_ports(const DpdkOptions& /*options*/,

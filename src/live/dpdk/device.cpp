@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <rte_ethdev.h>
 #include <rte_flow.h>
+#include <rte_version.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -15,7 +17,6 @@
 namespace ranpool::live {
 namespace {
 
-constexpr std::uint16_t kDescriptors = 1024;
 constexpr unsigned kThreadCache = 128;
 
 // A Buffer is followed by 64 readable bytes.
@@ -24,10 +25,9 @@ std::size_t frame_room(const DpdkOptions& options) {
   return RTE_PKTMBUF_HEADROOM + RTE_ALIGN_CEIL(frame, 1024);
 }
 
-// Only a real device keeps buffers in its rings, and only where frames are filtered are they sorted into
-// ours.
+// Only where frames are filtered are they sorted into our rings.
 unsigned frame_count(const DpdkOptions& options) {
-  const unsigned in_rings = options.nodes.empty() ? 0 : 2 * kDescriptors + DpdkIntake::kRingFrames;
+  const unsigned in_rings = 2 * options.descriptors + (options.nodes.empty() ? 0 : DpdkIntake::kRingFrames);
   return options.queues * (DpdkQueue::kMaxLent + 3 * DpdkQueue::kBurst + in_rings) +
          (options.threads + 1) * 2 * kThreadCache;
 }
@@ -43,7 +43,8 @@ rte_mempool* make_pool(std::uint16_t device, const DpdkOptions& options) {
   // Beside the card. Memory on another NUMA node is slower but works, and the log says so.
   rte_mempool* near = create(rte_eth_dev_socket_id(device));
   rte_mempool* pool = check(near != nullptr ? near : create(SOCKET_ID_ANY),
-                            fmt::format("cannot get {} MiB for frames", dpdk_megabytes(options)));
+                            fmt::format("cannot get {} MiB for frames",
+                                        std::size_t{2} * frame_count(options) * frame_room(options) >> 20));
   const auto touch = [](rte_mempool*, void*, rte_mempool_memhdr* chunk, unsigned) {
     const std::size_t lead = reinterpret_cast<std::uintptr_t>(chunk->addr) % kHugePageBytes;
     populate(
@@ -148,8 +149,8 @@ void start_device(const DpdkDevice& device, const rte_eth_dev_info& info, const 
   const auto vlan = static_cast<std::uint16_t>(options.ethernet.vlan);
   if (vlan != 0) config.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_VLAN_FILTER;
   check(rte_eth_dev_configure(device.id, queues, queues, &config), "cannot configure the device");
-  std::uint16_t receive = kDescriptors;
-  std::uint16_t transmit = kDescriptors;
+  std::uint16_t receive = options.descriptors;
+  std::uint16_t transmit = options.descriptors;
   check(rte_eth_dev_adjust_nb_rx_tx_desc(device.id, &receive, &transmit), "cannot size the queues");
   for (std::uint16_t queue = 0; queue < queues; ++queue) {
     check(rte_eth_rx_queue_setup(device.id, queue, receive, device.pool->socket_id, nullptr, device.pool),
@@ -219,11 +220,36 @@ std::shared_ptr<void> claim(std::uint16_t device) {
 
 }  // namespace
 
+void require_zero_copy_memif() {
+  // It was mended in 24.11, and in the two stable series before.
+  const std::array<unsigned, 3> version = {RTE_VER_YEAR, RTE_VER_MONTH, RTE_VER_MINOR};
+  const auto is_in = [&](unsigned year, unsigned since) {
+    return version[0] == year && version >= std::array{year, 11U, since};
+  };
+  if (version[0] > 24 || is_in(24, 0) || is_in(23, 3) || is_in(22, 7)) return;
+  throw InputError(fmt::format(
+      "memif needs DPDK 22.11.7, 23.11.3, 24.11 or later, and this is {}: add --set fronthaul.driver=card",
+      rte_version()));
+}
+
 int dpdk_megabytes(const DpdkOptions& options) {
   // Objects do not cross pages where their size allows, which wastes up to a half.
   constexpr std::size_t kOwnUse = 32;
-  return static_cast<int>(kOwnUse +
-                          (std::size_t{2} * frame_count(options) * (frame_room(options) + 256) >> 20));
+  std::size_t megabytes =
+      kOwnUse + (std::size_t{2} * frame_count(options) * (frame_room(options) + 256) >> 20);
+  // Under --no-huge the kernel can give transparent huge pages only if the memory starts on one's boundary.
+  // DPDK puts two tables before it, and the second grows with the memory. What is never touched costs
+  // nothing.
+  const auto page = static_cast<std::size_t>(getpagesize());
+  const auto table = [&](std::size_t entries, std::size_t each) {
+    return RTE_ALIGN_CEIL(entries * each + sizeof(std::uint64_t) + entries / 8, page);
+  };
+  constexpr std::size_t kZones = 2560;
+  const std::size_t first = table(kZones, sizeof(rte_memzone));
+  while (options.prefault &&
+         (first + table((megabytes << 20) / page, sizeof(rte_memseg))) % kHugePageBytes != 0)
+    ++megabytes;
+  return static_cast<int>(megabytes);
 }
 
 std::vector<std::unique_ptr<Port>> open_dpdk_ports(const DpdkOptions& options, node::Counters& counters,

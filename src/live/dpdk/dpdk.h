@@ -16,6 +16,8 @@ struct DpdkOptions {
   std::vector<std::string> arguments;
   EthernetPort::Options ethernet;
   int queues = 1;
+  /// In each ring of each queue.
+  int descriptors = 1024;
   /// The threads that may use the ports.
   int threads = 1;
   /// Sorted. Frames for others, which a switch floods, are ignored. Empty means that none come.
@@ -29,8 +31,10 @@ struct DpdkOptions {
 
 /// Throws InputError if this program was built without DPDK.
 void require_dpdk();
+/// The same, and also if this DPDK's memif driver overflows a buffer when it copies nothing.
+void require_zero_copy_memif();
 
-/// The memory that DPDK must have for these, in MiB.
+/// The memory to give DPDK for these under `--no-huge`, in MiB.
 int dpdk_megabytes(const DpdkOptions& options);
 
 /// Starts DPDK, which a process can do once, and returns a port for each queue. The link may come up later;

@@ -5,10 +5,15 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/prefetch.h"
+#include "base/stream_copy.h"
 #include "live/system.h"
 
 namespace ranpool::live {
 namespace {
+
+// Enough for the headers of most datagrams.
+constexpr std::size_t kHeadBytes = 256;
 
 // DPDK keeps freed buffers in a cache only for the threads that it knows.
 void introduce_thread() {
@@ -41,6 +46,8 @@ DpdkQueue::DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, n
   received_.reserve(kBurst);
 }
 
+DpdkQueue::~DpdkQueue() { rte_pktmbuf_free(spare_); }
+
 bool DpdkQueue::take(std::vector<Buffer>& frames, Burst& burst, bool lends) {
   introduce_thread();
   std::array<rte_mbuf*, kBurst> taken;  // NOLINT(cppcoreguidelines-pro-type-member-init)
@@ -56,6 +63,14 @@ bool DpdkQueue::take(std::vector<Buffer>& frames, Burst& burst, bool lends) {
   }
   if (count == 0) return has_more;
 
+  // The card has left them in no cache of this core. The last line has the tag.
+  for (const rte_mbuf* frame : std::span(taken).first(count)) {
+    prefetch_to_write(frame, sizeof *frame + Buffer::kHeaderBytes);
+    prefetch(reinterpret_cast<const std::uint8_t*>(frame + 1) + RTE_PKTMBUF_HEADROOM,
+             std::min<std::size_t>(frame->data_len, kHeadBytes));
+  }
+  for (const rte_mbuf* frame : std::span(taken).first(count))
+    __builtin_prefetch(rte_pktmbuf_mtod_offset(frame, const std::uint8_t*, frame->data_len - 1));
   const WallNanos now = wall_now();
   for (rte_mbuf* frame : std::span(taken).first(count)) {
     if (!is_ecpri(*frame)) {
@@ -119,21 +134,32 @@ class DpdkQueue::Reader final : public PortReader {
 
 std::unique_ptr<PortReader> DpdkQueue::make_reader() { return std::make_unique<Reader>(*this); }
 
+// The card has read an mbuf since this core last wrote it, so each line that is written through the cache
+// must first be fetched. Only the first few are, and they are asked for a frame ahead.
+rte_mbuf* DpdkQueue::take_spare() {
+  rte_mbuf* frame = spare_ != nullptr ? spare_ : rte_pktmbuf_alloc(device_.pool);
+  spare_ = rte_pktmbuf_alloc(device_.pool);
+  if (spare_ != nullptr) prefetch_to_write(rte_pktmbuf_mtod(spare_, void*), kHeadBytes);
+  return frame;
+}
+
 void DpdkQueue::add_frame(Bytes headers, Bytes rest) {
   introduce_thread();
   if (unsent_count_ == kBurst) flush();
-  rte_mbuf* frame = rte_pktmbuf_alloc(device_.pool);
+  rte_mbuf* frame = take_spare();
   if (frame == nullptr) return counters_->add_unsent(1, ENOBUFS);
   unsent_[unsent_count_++] = frame;
   const auto bytes = static_cast<std::uint16_t>(headers.size() + rest.size());
-  WireWriter out(reinterpret_cast<std::uint8_t*>(rte_pktmbuf_append(frame, bytes)));
-  out.put_bytes(headers);
-  out.put_bytes(rest);
+  auto* out = reinterpret_cast<std::uint8_t*>(rte_pktmbuf_append(frame, bytes));
+  prefetch_to_write(out + bytes - 1, 1);
+  copy_bytes(headers, out);
+  stream_bytes(rest, out + headers.size());
 }
 
 void DpdkQueue::flush() {
   const std::uint16_t count = std::exchange(unsent_count_, 0);
   if (count == 0) return;
+  finish_streaming();
   const std::uint16_t sent = rte_eth_tx_burst(device_.id, queue_, unsent_.data(), count);
   if (sent == count) return;
   counters_->add_unsent(count - sent, ENOBUFS);

@@ -25,6 +25,9 @@ class DpdkQueue final : public EthernetPort {
   static constexpr int kMaxLent = 1024;
 
   DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, node::Counters& counters);
+  DpdkQueue(const DpdkQueue&) = delete;
+  DpdkQueue& operator=(const DpdkQueue&) = delete;
+  ~DpdkQueue() override;
 
   std::span<const Received> receive() override;
   bool has_more() const override { return has_more_; }
@@ -42,6 +45,8 @@ class DpdkQueue final : public EthernetPort {
   bool take(std::vector<Buffer>& frames, Burst& burst, bool lends);
   /// Frees those that the node has not kept.
   void let_go(std::vector<Buffer>& frames);
+  /// Null if the pool is empty.
+  rte_mbuf* take_spare();
   bool can_lend() const { return frames_held_ + kBurst <= kMaxLent; }
 
   DpdkDevice device_;
@@ -55,6 +60,7 @@ class DpdkQueue final : public EthernetPort {
   bool has_more_ = false;
   std::array<rte_mbuf*, kBurst> unsent_{};
   std::uint16_t unsent_count_ = 0;
+  rte_mbuf* spare_ = nullptr;  ///< for the next frame
 };
 
 }  // namespace ranpool::live

@@ -145,7 +145,7 @@ void run_switch(daemon::NodeProcess& process, const Scenario& scenario) {
   }
   process.run([&](const live::NodeSetup& setup) {
     fabric.emplace(scenario, process.book(), *setup.history, *setup.counters,
-                   wired != nullptr ? &wired->wire() : nullptr);
+                   wired != nullptr ? &wired->wire() : nullptr, wired != nullptr ? wired->links() : nullptr);
     if (const CaptureBuffer capture = capture_of(process.memory()); capture.is_on())
       fabric->capture = capture;
     return daemon::make_runtime<Switch>(*fabric, ports, process.cpus(), setup.life);

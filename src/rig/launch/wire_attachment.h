@@ -2,7 +2,7 @@
 
 #include "daemon/attachment.h"
 #include "rig/scenario/scenario.h"
-#include "rig/wire/memif_peer.h"
+#include "rig/wire/memif_links.h"
 
 namespace ranpool::rig {
 
@@ -21,13 +21,15 @@ class WireAttachment final : public daemon::Attachment {
   ~WireAttachment() override { close_ports(); }
 
   const Wire& wire() const { return wire_; }
+  /// The switch's, if the servers use memif.
+  const MemifLinks* links() const { return links_ ? &*links_ : nullptr; }
 
  private:
   Ports make_ports(node::Counters& counters) override;
 
   const daemon::NodeOptions& node_;
   Wire wire_;
-  std::optional<MemifEnd> memif_;
+  std::optional<MemifLinks> links_;
 };
 
 }  // namespace ranpool::rig

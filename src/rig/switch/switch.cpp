@@ -8,10 +8,11 @@
 namespace ranpool::rig {
 
 Fabric::Fabric(const Scenario& of_run, const live::AddressBook& book, history::StreamRecorder& history,
-               node::Counters& counters, const Wire* of_processes)
+               node::Counters& counters, const Wire* of_processes, const MemifLinks* of_servers)
     : scenario(&of_run),
       routes(book, NodeId::the_switch(), of_run.settings.mtu),
       wire(of_processes),
+      memif(of_servers),
       sends_bundles(book.bundle),
       links(of_run.settings),
       history_(&history),
@@ -58,7 +59,7 @@ Switch::Switch(Fabric& fabric, const std::vector<Port>& ports, std::vector<int> 
   }
   for (std::size_t index = 0; index < ports.size(); ++index) {
     std::optional<WireSide> wire;
-    if (fabric.wire != nullptr) wire.emplace(*fabric.wire, locks_, index, queues[index]);
+    if (fabric.wire != nullptr) wire.emplace(*fabric.wire, fabric.memif, locks_, index, queues[index]);
     const std::uint64_t seed = mix(mix(fabric.scenario->seed, life), index);
     forwarders_.push_back(
         std::make_unique<Forwarder>(fabric, ports[index], std::move(wire), !cpus_.empty(), seed));

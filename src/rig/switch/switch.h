@@ -21,7 +21,8 @@ class Fabric {
  public:
   /// The arguments outlive it.
   Fabric(const Scenario& of_run, const live::AddressBook& book, history::StreamRecorder& history,
-         node::Counters& counters, const Wire* of_processes = nullptr);
+         node::Counters& counters, const Wire* of_processes = nullptr,
+         const MemifLinks* of_servers = nullptr);
 
   /// The links serve datagrams in the order in which threads bring them. One that a slow thread brings after
   /// later ones must not be charged for those as a queue, so it counts as arriving with the latest.
@@ -36,6 +37,7 @@ class Fabric {
   const Scenario* const scenario;
   const live::Routes routes;
   const Wire* const wire;
+  const MemifLinks* const memif;
   const bool sends_bundles;
   Links links;
   std::optional<CaptureBuffer> capture;

@@ -5,64 +5,54 @@
 #include <thread>
 #include <vector>
 
-#include "live/port.h"
-#include "rig/wire/wire.h"
+#include "rig/wire/memif_link.h"
 
 namespace ranpool::rig {
 
-/// The other end of every server's memif device. It hands the wire to each life of each server, and then
-/// only keeps the connection open.
+/// The other end of every server's memif device. It takes the memory that each life of each server shares,
+/// hands that on to the switch, and then only keeps the connection open.
 ///
 /// It runs in the launcher, which outlives all nodes. So no node ever sees a link go down, and none can learn
-/// of another's death by it. Nor does DPDK ever unmap the region under a polling thread, as it would on a
+/// of another's death by it. Nor does DPDK ever unmap its rings under a polling thread, as it would on a
 /// disconnection.
 class MemifPeer {
  public:
-  /// Both arguments outlive it. The servers' sockets are in `run_folder`, where only its owner can reach
-  /// them.
-  MemifPeer(const Wire& wire, const live::Descriptor& wire_file, const std::filesystem::path& run_folder);
+  /// In the run's folder. It has a socket for each server and one for the switch, which only its owner can
+  /// reach.
+  static constexpr const char* kFolder = "memif";
+
+  MemifPeer(const Wire& wire, const std::filesystem::path& run_folder);
   MemifPeer(const MemifPeer&) = delete;
   MemifPeer& operator=(const MemifPeer&) = delete;
   ~MemifPeer();
 
+  /// What a server starts DPDK with. `folder` is kFolder, and stays open until it has.
+  static std::vector<std::string> arguments(const live::Descriptor& folder, NodeId server, int log2_ring_size,
+                                            int megabytes);
+
  private:
-  struct Link {
-    NodeId server;
-    std::span<const Wire::Queue> queues;
+  struct Door {
+    live::Descriptor listener;
     live::Descriptor connection{-1};
   };
+  struct Link {
+    Door door;
+    MemifLayout layout;
+    std::vector<live::Descriptor> files = {};       ///< none while the server is dead
+    std::vector<live::Descriptor> unfinished = {};  ///< those of a handshake that is under way
+  };
 
+  Door open_door(NodeId node) const;
   void run(const std::stop_token& stop);
-  void set_connected(const Link& link, bool connected) const;
-  bool shake_hands(const Link& link) const;
+  /// To one message of the driver. False at the connection's end.
+  bool answer(Link& link);
+  void tell_switch(const Link& link);
 
-  const Wire* wire_;
-  int wire_file_;
   std::filesystem::path folder_;
-  live::Descriptor interrupts_;
+  Door switch_;
+  int unanswered_ = 0;  ///< of what the switch has been told
   std::vector<Link> links_;
   std::jthread thread_;
-};
-
-/// A server's side.
-class MemifEnd {
- public:
-  /// Clears away the socket of the server's last life.
-  MemifEnd(const Wire& wire, NodeId server, const std::filesystem::path& run_folder);
-
-  /// What DPDK is to be started with.
-  std::vector<std::string> arguments(int megabytes) const;
-  /// Once DPDK has started. Returns when frames flow, with the region's pages mapped, and the ports made
-  /// MemifPorts, if `prefault`.
-  void wait_for_peer(std::vector<std::unique_ptr<live::Port>>& ports, bool prefault) const;
-
- private:
-  /// The socket has this name until the server is ready for the peer to find it.
-  std::string first_name() const { return server_.name() + ".new"; }
-
-  const Wire* wire_;
-  NodeId server_;
-  live::Descriptor folder_;
 };
 
 }  // namespace ranpool::rig

@@ -166,6 +166,17 @@ INSTANTIATE_TEST_SUITE_P(Events, FaultTest,
                                          "kill, node: switch", "pause, node: server-0",
                                          "clock, node: server-1, offset_us: 700"));
 
+// It runs no code of DPDK, so every build has it.
+TEST_F(RunTest, TheRigsCardServesThroughACrashAndARestart) {
+  Child::Command run = play("duration_s: 0.12, events: [{at_s: 0.04, for_s: 0.03, do: kill, node: busiest}]");
+  run.arguments.insert(run.arguments.end(),
+                       {"--set", "fronthaul.transport=dpdk", "--set", "fronthaul.driver=card"});
+  EXPECT_THAT(status_of(run), testing::AnyOf(0, 1));
+  expect_safe();
+  EXPECT_EQ(report()["uplink"]["delivered"], report()["uplink"]["acked"]);
+  EXPECT_TRUE(read_run_facts(out).drained);
+}
+
 TEST_F(RunTest, ADrainedServerIsStoppedAndReturns) {
   EXPECT_THAT(
       status_of(play("duration_s: 0.25, events: [{at_s: 0.02, do: drain, node: server-0, for_s: 0.2}]")),

@@ -71,15 +71,6 @@ TEST_F(WireTest, WhatAFullRingRefusesIsCounted) {
   EXPECT_EQ(pass(kSite, kUpper), room);
 }
 
-TEST_F(WireTest, ADeadServerSwallowsFramesAndTellsNobody) {
-  WirePort site(wire, kSite, counters, 0, false);
-  wire.from_switch(queue_of(kServer)).set_connected(false);
-  send(site, test::numbered({kSite, kServer, {}}, 0));
-  EXPECT_EQ(pass(kSite, kServer), 1U);
-  wire.from_switch(queue_of(kServer)).set_connected(true);
-  EXPECT_EQ(wire.from_switch(queue_of(kServer)).read(frames), 0U);
-}
-
 TEST_F(WireTest, AFrameThatLiesOutsideHasNoBytes) {
   const auto end = static_cast<std::uint32_t>(wire.bytes().size());
   EXPECT_EQ(wire.bytes({.length = 100, .offset = end - 100}).size(), 100U);
