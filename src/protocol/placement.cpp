@@ -1,6 +1,7 @@
 #include "protocol/placement.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "base/error.h"
@@ -15,6 +16,11 @@ constexpr int kMostStandbys = 8;
 // In sites of mean weight: the packets of one that is idle, and what it is worth to keep neighbours apart.
 constexpr double kIdleSite = 0.5;
 constexpr double kBesideANeighbour = 8;
+// A move that lightens a standby by less than this share is not worth a shard's smaller batches.
+constexpr double kLeastGain = 0.05;
+// The part of a site's work that its standby has too.
+constexpr double kStandbyWork = 0.3;
+constexpr int kSmallPool = 8;
 constexpr std::uint64_t kRendezvousLabel = 0x72656E64;
 
 std::vector<double> relative_weights(const Settings& settings) {
@@ -123,6 +129,84 @@ int lightest_standby(const Settings& settings, const std::vector<NodeId>& standb
   return best;
 }
 
+// Shards are chosen by their packets, which can leave most of an owner's work to one standby, and that one
+// must keep the time for it. So sites move to the owner's lightest standby while that lightens the heaviest.
+// A site keeps its shard, which is stored.
+void even_out(std::vector<Pair>& pairs, const std::vector<int>& sites, const std::vector<double>& weights,
+              const std::vector<NodeId>& standbys, std::vector<double> loads) {
+  while (!sites.empty()) {
+    const auto [lightest, heaviest] = std::ranges::minmax_element(loads);
+    if (*heaviest - *lightest <= 2 * kLeastGain * *heaviest) return;
+    const NodeId from = standbys[heaviest - loads.begin()];
+    const NodeId to = standbys[lightest - loads.begin()];
+    // One site goes, and one may come back. The gain is what the heavier of the two then has less.
+    std::tuple best(kLeastGain * *heaviest, -1, -1);
+    const auto consider = [&](int site, int back) {
+      const double moved = weights[site] - (back < 0 ? 0 : weights[back]);
+      best = std::max(best, std::tuple(std::min(moved, *heaviest - *lightest - moved), site, back));
+    };
+    for (const int site : sites) {
+      if (pairs[site].standby != from) continue;
+      consider(site, -1);
+      for (const int back : sites) {
+        if (pairs[back].standby == to) consider(site, back);
+      }
+    }
+    const auto [gain, site, back] = best;
+    if (site < 0) return;
+    const double moved = weights[site] - (back < 0 ? 0 : weights[back]);
+    pairs[site].standby = to;
+    if (back >= 0) pairs[back].standby = from;
+    *heaviest -= moved;
+    *lightest += moved;
+  }
+}
+
+// In a small pool a crash moves many sites to each survivor, and a hash would deal them unevenly. So each
+// site, the heaviest first, takes the spare that is lightest once either server of its pair is lost.
+std::vector<NodeId> choose_first_spares(const Settings& settings, const std::vector<Pair>& pairs,
+                                        const std::vector<double>& weights, const std::vector<int>& sites) {
+  const int servers = settings.servers;
+  if (servers > kSmallPool || settings.sites <= 2 * servers) return {};
+  // By the server that is lost: each survivor's work, and what each owner leaves to each standby.
+  struct After {
+    std::array<double, kSmallPool> work{};
+    std::array<std::array<double, kSmallPool>, kSmallPool> left{};
+
+    void stand_by(NodeId owner, NodeId standby, double weight) {
+      work[standby.index()] += kStandbyWork * weight;
+      left[owner.index()][standby.index()] += weight;
+    }
+    double load(NodeId owner, NodeId standby) const {
+      return work[standby.index()] + (1 - kStandbyWork) * left[owner.index()][standby.index()];
+    }
+  };
+  std::vector<After> after(servers);
+  for (const int site : sites) {
+    const auto [owner, standby] = pairs[site];
+    for (int lost = 0; lost < servers; ++lost) {
+      after[lost].work[(lost == owner.index() ? standby : owner).index()] += weights[site];
+      if (!pairs[site].has(NodeId::server(lost))) after[lost].stand_by(owner, standby, weights[site]);
+    }
+  }
+  std::vector<NodeId> spares(sites.size());
+  for (const int site : sites) {
+    const auto [owner, standby] = pairs[site];
+    double least = std::numeric_limits<double>::infinity();
+    for (int index = 0; index < servers; ++index) {
+      const NodeId spare = NodeId::server(index);
+      if (!settings.apart(spare, owner) || !settings.apart(spare, standby)) continue;
+      const double load =
+          after[owner.index()].load(standby, spare) + after[standby.index()].load(owner, spare);
+      if (load < least) std::tie(least, spares[site]) = std::pair(load, spare);
+    }
+    if (!spares[site]) continue;
+    after[owner.index()].stand_by(standby, spares[site], weights[site]);
+    after[standby.index()].stand_by(owner, spares[site], weights[site]);
+  }
+  return spares;
+}
+
 }  // namespace
 
 // A site's packets are work for one shard on each server of its pair. The heaviest site goes first, to the
@@ -141,8 +225,9 @@ Placement::Placement(const Settings& settings)
   // The shards that already have one of the owner's neighbouring sites, which may well surge with this one.
   std::vector<std::vector<std::uint64_t>> taken(
       servers, std::vector<std::uint64_t>(settings.sites / servers / shards + 1));
-  for (const int site :
-       sorted_range(0, settings.sites, [&](int a, int b) { return weights_[a] > weights_[b]; })) {
+  const std::vector<int> heaviest_first =
+      sorted_range(0, settings.sites, [&](int a, int b) { return weights_[a] > weights_[b]; });
+  for (const int site : heaviest_first) {
     const int owner = owners[site];
     const std::vector<NodeId>& standbys = standbys_of(NodeId::server(owner));
     standing_by[owner].resize(standbys.size());
@@ -163,6 +248,11 @@ Placement::Placement(const Settings& settings)
     packets[owner][shard] += weights_[site] + kIdleSite;
     packets[pairs_[site].standby.index()][shard] += weights_[site] + kIdleSite;
   }
+  std::vector<std::vector<int>> owned(servers);
+  for (int site = 0; site < settings.sites; ++site) owned[owners[site]].push_back(site);
+  for (int owner = 0; owner < servers; ++owner)
+    even_out(pairs_, owned[owner], weights_, standbys_[owner], standing_by[owner]);
+  first_spares_ = choose_first_spares(settings, pairs_, weights_, heaviest_first);
 }
 
 const std::vector<NodeId>& Placement::standbys_of(NodeId owner) const {
@@ -177,6 +267,7 @@ const std::vector<NodeId>& Placement::standbys_of(NodeId owner) const {
 
 // Those that can replace either member come first, since a whole rack may fail.
 std::uint64_t Placement::spare_rank(int site, NodeId server) const {
+  if (!first_spares_.empty() && server == first_spares_[site]) return 0;
   const bool fits_both =
       settings_.apart(server, pair(site).owner) && settings_.apart(server, pair(site).standby);
   return mix(mix(kRendezvousLabel, site), server.index()) >> 1 | (fits_both ? 0 : std::uint64_t{1} << 63);

@@ -17,9 +17,10 @@ class Placement {
   Pair pair(int site) const { return pairs_[site]; }
   /// For Settings::site_shards. It keeps to as much of that as is filled in.
   const std::vector<std::uint8_t>& shards() const { return shards_; }
-  /// All servers in the order in which the site wants them: its pair, then the spares by rendezvous hashing.
+  /// All servers in the order in which the site wants them: its pair, then the spares by `spare_rank`.
   std::vector<NodeId> ranking(int site) const;
-  /// The site's rank for a server outside its pair. The lowest comes first.
+  /// The site's rank for a server outside its pair. The lowest comes first. It is by rendezvous hashing, but
+  /// for a small pool's first spare, which is chosen by load.
   std::uint64_t spare_rank(int site, NodeId server) const;
   /// The few servers that stand by for this one's sites, so that a crash scatters and batches stay large.
   const std::vector<NodeId>& standbys_of(NodeId owner) const;
@@ -31,6 +32,7 @@ class Placement {
   std::vector<double> weights_;
   std::vector<std::vector<NodeId>> standbys_;  ///< by owner
   std::vector<Pair> pairs_;
+  std::vector<NodeId> first_spares_;  ///< by site, in a small pool
   std::vector<std::uint8_t> shards_;
 };
 

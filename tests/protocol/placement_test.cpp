@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -129,6 +130,41 @@ TEST(Placement, EachShardHasOnePartnerAndIsItsPartnerInTurn) {
     partners[{standby, settings.shard_of_site(site)}].insert(owner);
   }
   for (const auto& [shard, all] : partners) EXPECT_EQ(all.size(), 1U);
+}
+
+/// The most that a server holds, and the most that one leaves to one standby, as shares of an even part.
+std::pair<double, double> unevenness(const Settings& settings, NodeId lost) {
+  const Placement placement(settings);
+  std::map<NodeId, double> held;
+  std::map<std::pair<NodeId, NodeId>, double> left;
+  for (int site = 0; site < settings.sites; ++site) {
+    std::vector<NodeId> ranking = placement.ranking(site);
+    std::erase(ranking, lost);
+    for (const NodeId server : {ranking[0], ranking[1]}) held[server] += placement.weight(site);
+    left[{ranking[0], ranking[1]}] += placement.weight(site);
+  }
+  const auto most = [](const auto& loads) { return std::ranges::max(loads | std::views::values); };
+  const double servers = settings.servers - (lost ? 1 : 0);
+  return {most(held) * servers / 2 / settings.sites, most(left) * servers * (servers - 1) / settings.sites};
+}
+
+Settings four_servers(int sites) {
+  Settings settings{.sites = sites, .servers = 4, .shards = 3};
+  for (int site = 0; site < sites; ++site)
+    settings.site_weights.push_back(std::pow(1 + site * 7 % sites, -0.4));
+  settings.site_shards = Placement(settings).shards();
+  return settings;
+}
+
+TEST(Placement, ACrashFallsEvenlyOnTheOthers) {
+  for (const int sites : {30, 40, 48}) EXPECT_LT(unevenness(four_servers(sites), {}).second, 1.2) << sites;
+}
+
+TEST(Placement, ASmallPoolsSurvivorsHoldEvenParts) {
+  for (const int sites : {30, 40, 48}) {
+    for (int lost = 0; lost < 4; ++lost)
+      EXPECT_LT(unevenness(four_servers(sites), NodeId::server(lost)).first, 1.08) << sites << " " << lost;
+  }
 }
 
 TEST(Placement, EqualSitesAreDealtEvenly) {
