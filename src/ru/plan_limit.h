@@ -57,10 +57,12 @@ class PlanLimit {
       headroom_ = std::min(headroom_ + 1 + headroom_ / (is_back ? 2 : 8), most_headroom_);
       granted_ = std::max(granted.blocks, granted_ - granted_ / 8);
     }
-    // A burst that is refused once or twice leaves the credit above what the site usually sends.
-    prbs_ += turned_away.antenna_prbs > granted.antenna_prbs / 8
-                 ? (granted.antenna_prbs + least_prbs_ - prbs_) / 4
-                 : prbs_ / (is_back ? 1 : 4) + least_prbs_;
+    // A burst that is refused once or twice leaves the credit above what the site usually sends. A few wide
+    // blocks do not lower it, since they would take all that was left and hold back the many small ones.
+    const bool is_overloaded =
+        turned_away.antenna_prbs > granted.antenna_prbs / 8 && turned_away.blocks > granted.blocks / 4;
+    prbs_ += is_overloaded ? (granted.antenna_prbs + least_prbs_ - prbs_) / 4
+                           : prbs_ / (is_back ? 1 : 4) + least_prbs_;
     prbs_ = std::min(prbs_, all_prbs_);
     if (plans_after_silence_ > 0 && granted.blocks == 0 && turned_away.blocks > 0) {
       headroom_ = (headroom_ + 1) / 2;

@@ -25,6 +25,14 @@ TEST(PlanLimit, TheCreditFallsToALittleOverTheGrantsAndComesBackWhenRefusalsEnd)
   EXPECT_FALSE(limit.credit().is_short);
 }
 
+TEST(PlanLimit, AFewWideRefusalsHoldNoSmallBlockBack) {
+  PlanLimit limit({.sites = 4, .servers = 2, .phy = {}}, 0);
+  const int all = limit.credit().antenna_prbs;
+  for (int slot = 0; slot < 40; ++slot) limit.on_answer({24, 60}, {2, 500});
+  EXPECT_EQ(limit.credit().antenna_prbs, all);
+  EXPECT_FALSE(limit.credit().is_short);
+}
+
 TEST(PlanLimit, TheCreditComesBackToAnIdleSiteButNotBetweenUplinkSlots) {
   PlanLimit limit({.sites = 4, .servers = 2, .phy = {}}, 0);
   for (int slot = 0; slot < 40; ++slot) limit.on_answer({}, {8, 400});
