@@ -46,6 +46,15 @@ TEST_F(GovernedLink, AHealthyLinkIsFilled) {
   EXPECT_EQ(late_slots, 0);
 }
 
+TEST_F(GovernedLink, OneSlowTripIsAQueueOnlyAfterASlotWithNone) {
+  play(100, 1, 0.5);
+  EXPECT_EQ(governor.open_share(3 * kSlotTime), 1);
+  governor.tick(kNever, 0, false);
+  EXPECT_EQ(governor.open_share(), 1);
+  EXPECT_EQ(governor.open_share(2 * settings.fibre_delay), 1);
+  EXPECT_EQ(governor.open_share(3 * kSlotTime), 0);
+}
+
 TEST_F(GovernedLink, ALinkThatFallsIsFollowedDownAndBackUp) {
   for (const double carried : {0.5, 0.1, 0.0025}) {
     play(100, 1, 0.6);

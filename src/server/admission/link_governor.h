@@ -47,6 +47,9 @@ class LinkGovernor {
       return false;
     }
     regained_ = 0;
+    // Short queues would let the rate creep far above a link's that is known, until one burst is late.
+    if (is_slow_ && was_full_)
+      while_slow_ = std::min(while_slow_, std::max(kRecovered * carried_when_full_, least_share_));
     if (++spell_.slots <= kFeedbackSlots || queue_ < before - 2 * kSlotTime) return false;
     // A link that delivers nothing, or only by fits, has stalled, which says nothing of its rate.
     if (flowing_ < kFeedbackSlots) return false;
@@ -58,15 +61,16 @@ class LinkGovernor {
   }
 
   /// Whether it wants to know what the link delivers.
-  bool is_measuring() const { return calm_ <= kFeedbackSlots || share_ < kLinkUse; }
+  bool is_measuring() const { return was_silent_ || calm_ <= kFeedbackSlots || share_ < kLinkUse; }
   /// One slot of the whole link.
   double bytes_per_slot() const {
     return (is_slow_ ? std::min(share_, while_slow_ * (is_probing_ ? probe_ : 1)) : share_) * stated_;
   }
   /// The part of that which may be granted now, given this slot's quickest trip so far. Behind a queue of a
-  /// slot, all would be late.
+  /// slot, all would be late. A queue that grows fast lets no trip through for a slot, so then one is enough.
   double open_share(Nanos trip = kNever) const {
-    return std::max(1 - static_cast<double>(std::min(queue_, queue_in(trip))) / kSlotTime, 0.0);
+    const Nanos queue = was_silent_ && trip != kNever ? queue_in(trip) : std::min(queue_, queue_in(trip));
+    return std::max(1 - static_cast<double>(queue) / kSlotTime, 0.0);
   }
   bool shows_queue(Nanos trip) const { return queue_in(trip) > 0; }
 
@@ -120,7 +124,8 @@ class LinkGovernor {
     may_probe_ |= !std::exchange(is_slow_, true);
   }
   void measure_queue(Nanos trip) {
-    if (trip == kNever) {
+    was_silent_ = trip == kNever;
+    if (was_silent_) {
       queue_ -= std::min(queue_, kSlotTime / 2);
       return;
     }
@@ -146,6 +151,7 @@ class LinkGovernor {
   Nanos queue_ = 0;
   Slot calm_ = kFeedbackSlots + 1;  ///< since there was last a queue
   Slot flowing_ = 0;                ///< since the link last delivered nothing
+  bool was_silent_ = false;         ///< the last slot had no round trip
   bool may_probe_ = false;
   bool is_probing_ = false;
   Spell spell_;
