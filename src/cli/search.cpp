@@ -140,9 +140,9 @@ void add_search(CLI::App& app, ExitStatus& status) {
   std::map<std::string, search::Family> families;
   for (const std::string_view name : search::kFamilyNames)
     families.emplace(name, static_cast<search::Family>(families.size()));
-  command->add_option("--kinds", options.families, "Which schedules to draw; all unless given")
+  command->add_option("--kinds", options.families, "Which schedules to draw; all but full unless given")
       ->transform(CLI::CheckedTransformer(families).description(""))
-      ->type_name("faults,disasters,surges,stale,ledger")
+      ->type_name("faults,disasters,surges,stale,ledger,full")
       ->delimiter(',');
   command->add_flag("--power-cuts", options.power_cuts,
                     "End each schedule with the upper layers stopped and a power cut of every server");

@@ -35,6 +35,8 @@ void draw_power_cut(Scenario& scenario, Dice& dice);
 
 /// A network from the whole documented range with surges, and often the death of a server or rack in one.
 Scenario draw_surges(std::uint64_t seed, Dice& dice);
+/// A TDD pool whose lasting load fills its cores, and then a surge, most often with a server's death in it.
+Scenario draw_full_pool(std::uint64_t seed, Dice& dice);
 
 /// A small network whose map changes while followers are cut off or lag, or whose nodes reboot with wrong
 /// clocks into replays. Ends with a probe.

@@ -17,6 +17,7 @@ constexpr std::uint64_t kDiskLabel = 0x6469736B;
 Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   Dice dice(seed);
   if (family == Family::kSurges) return draw_surges(seed, dice);
+  if (family == Family::kFull) return draw_full_pool(seed, dice);
   if (family == Family::kStale) return draw_stale(seed, dice);
   if (family == Family::kLedger) return draw_ledger(seed, dice);
   Scenario scenario = draw_small_network(seed, dice);
@@ -57,9 +58,11 @@ Scenario schedule(std::uint64_t seed, const Options& options) {
       if (options.overrides.empty()) throw;
     }
   };
-  vary(kCarriersLabel, options.mixed_share, draw_carriers);
+  // Other carriers would no longer fill it.
+  if (family != Family::kFull) vary(kCarriersLabel, options.mixed_share, draw_carriers);
   // A surge is drawn without regard to what a disk can take.
-  if (family != Family::kSurges) vary(kDiskLabel, options.disk_share, draw_acks_after_disk);
+  if (family != Family::kSurges && family != Family::kFull)
+    vary(kDiskLabel, options.disk_share, draw_acks_after_disk);
   return parse_scenario(to_yaml(scenario), options.overrides);
 }
 

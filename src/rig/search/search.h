@@ -17,9 +17,10 @@ enum class Family : std::uint8_t {
   kSurges,     ///< surges and one death, in a network from the whole documented range
   kStale,      ///< changes of the map that some do not hear of, and replays with reboots and wrong clocks
   kLedger,     ///< restored, cloned and replaced nodes
+  kFull,       ///< a late surge and one death, in a pool whose lasting load uses the margins
 };
-inline constexpr std::array<std::string_view, 5> kFamilyNames = {"faults", "disasters", "surges", "stale",
-                                                                 "ledger"};
+inline constexpr std::array<std::string_view, 6> kFamilyNames = {"faults", "disasters", "surges",
+                                                                 "stale",  "ledger",    "full"};
 
 /// Takes away events for as long as the scenario fails in the same way.
 Failure shrink(Failure failure);
@@ -30,9 +31,10 @@ struct Options {
   int threads = 1;
   std::size_t max_failures = 10;  ///< no schedule is begun after this many
   std::vector<std::string> overrides;
+  /// Seeds are dealt to them in turn, so one more would change what every seed means.
   std::vector<Family> families = {Family::kFaults, Family::kDisasters, Family::kSurges, Family::kStale,
-                                  Family::kLedger};  ///< seeds are dealt to them in turn
-  bool power_cuts = false;                           ///< every schedule ends in one
+                                  Family::kLedger};
+  bool power_cuts = false;   ///< every schedule ends in one
   double mixed_share = 0.4;  ///< of schedules in which each carrier is drawn by itself
   /// Of schedules but surges, in which ACKs wait for a sound disk. It is 0 since such a disk can hide the
   /// loss of a last copy. Raise it to search `pool.ack_after: disk` (journal/ack-after-disk.md).
