@@ -1,6 +1,8 @@
 #include "protocol/key_scope.h"
 
+#include "node/parcels.h"
 #include "node/revocations.h"
+#include "protocol/downlink_messages.h"
 #include "protocol/generation_limit.h"
 #include "protocol/incarnation_messages.h"
 #include "protocol/inquiry_messages.h"
@@ -38,6 +40,13 @@ bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper, 
     switch (type) {
       case Submission::kType:
         return are_all_of<Submission>(site, settings, payload);
+      case SubmissionPart::kType:
+        return for_each_entry<SubmissionPart>(payload,
+                                              [&](const auto& part) { return part.of.site == site; });
+      // Only those entries give them a meaning.
+      case node::ParcelEntry::kType:
+      case SubmittedBytes::kType:
+        return true;
       case Confirm::kType:
         return are_all_of<Confirm>(site, settings, payload);
       case Receipt::kType:

@@ -2,6 +2,7 @@
 
 #include "protocol/aired_messages.h"
 #include "protocol/bit_sequence.h"
+#include "protocol/downlink_messages.h"
 #include "support/stage.h"
 
 namespace ranpool::upper {
@@ -35,7 +36,8 @@ class BlankSlots : public testing::Test {
     for (const Slot slot : {20, 21, 22}) stage.application.add(0, slot, 1, 0, 4, 5);
   }
   static bool is_downlink_of(const fake::Packet& packet, Slot slot) {
-    return std::ranges::count(packet.entries<protocol::Submission>(), slot, &protocol::Submission::slot) > 0;
+    return std::ranges::any_of(packet.entries<protocol::SubmissionPart>(),
+                               [&](const auto& part) { return part.of.slot == slot; });
   }
 
   fake::Stage stage;

@@ -203,6 +203,8 @@ TEST_P(Growth, EveryAcknowledgedBlockComesOnceThroughCrashesAndOldFolders) {
     }
   }
   stage.passes = {};
+  // The store admits only the sites of this version.
+  stage.applied = &editions.back();
   for (const NodeId node : running) stage.host(node).known_map().publish(editions.back());
   stage.run_for(millis(200));
   for (int site = 0; site < 6; ++site) stage.cell(site).before_plan = {};

@@ -63,7 +63,7 @@ bool rig_explains_miss(const protocol::Timing& timing, Delays site, Delays the_s
            slept(start + timing.cover_admission, end);
   }
   const Step samples{.begins = end,
-                     .due = end + timing.samples_window + attempt.stretch,
+                     .due = start + timing.samples_ready + timing.samples_window + attempt.stretch,
                      // A site gives up samples that can no longer be answered.
                      .turn = std::min(attempt.samples_sent, start + timing.last_result - fibre),
                      .ends = start + timing.deadline};
@@ -72,10 +72,13 @@ bool rig_explains_miss(const protocol::Timing& timing, Delays site, Delays the_s
          slept(start + timing.hedge, samples.ends);
 }
 
-bool rig_explains_blank(const protocol::Timing& timing, Delays upper, Delays the_switch, Slot slot) {
+// The history does not say which window a server chose, so the one that leaves it more time counts.
+bool rig_explains_blank(const protocol::Timing& timing, const protocol::DownlinkWindows& windows,
+                        Delays upper, Delays the_switch, Slot slot) {
+  const Nanos sent = std::min(windows.plain().end(), windows.spread(slot).end());
   const Nanos due = slot_start(slot) + timing.submitted;
   return time_lost(upper, the_switch, {.begins = due, .due = due, .turn = due, .ends = slot_start(slot)}) >
-         std::max<Nanos>(timing.last_downlink - timing.downlink_paced - timing.downlink_window, 0);
+         std::max<Nanos>(timing.last_downlink - sent, 0);
 }
 
 }  // namespace ranpool::rig

@@ -302,7 +302,7 @@ BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
           [&](NodeId node) { return node == site || uppers.contains(node) || node == NodeId::the_switch(); }))
     return BlankCause::kOutage;
   const auto held_up = [&](NodeId upper) {
-    return rig_explains_blank(timing_, history.notes(upper).late,
+    return rig_explains_blank(timing_, downlink_windows_, history.notes(upper).late,
                               history.switch_delays().of(site.index()).towards_it, slot);
   };
   // A site dates what comes by its arrival, so it loses only a slot that is over before it looks.

@@ -78,6 +78,7 @@ class RunContext {
   std::array<WantedLoad, 2> wanted_;  ///< by Direction
   Excuses excuses_;
   protocol::Timing timing_{settings};
+  protocol::DownlinkWindows downlink_windows_{settings};
 };
 
 }  // namespace ranpool::rig

@@ -189,12 +189,10 @@ class Pool {
 
   bool grants_downlink(int site, Slot slot, const Pdu& pdu) {
     if (!uppers_[settings_.upper_of_site(site)].admits(pairs_[site], pdu.payload_bytes)) return false;
-    const auto [owner, standby] = shards_[site];
-    for (Shard* shard : {owner, standby}) {
-      for (int left = pdu.payload_bytes; left > 0; left -= settings_.mtu)
-        shard->cores.on_handed_in(now_, std::min(left, settings_.mtu));
-      shard->due[now_].on_shard += per_packet_ * real(on_receiving(settings_.mtu, pdu));
-    }
+    Shard* const owner = shards_[site].first;
+    for (int left = pdu.payload_bytes; left > 0; left -= settings_.mtu)
+      owner->cores.on_handed_in(now_, std::min(left, settings_.mtu));
+    owner->due[now_].on_shard += per_packet_ * real(on_receiving(settings_.mtu, pdu));
     if (owner->cores.try_downlink(request(place(site, slot, pairs_[site].standby), pdu))) return false;
     owner->due[now_].encoding += pdu.work.jobs;
     owner->due[now_ + 1].on_shard +=
@@ -222,7 +220,7 @@ class Pool {
 
 Nanos on_packets(const Scenario& scenario, Direction direction, const Pdu& pdu) {
   return on_sending(scenario, direction, pdu) + pdu.work.packets +
-         (direction == Direction::kUplink ? pdu.work.packets : 2 * on_receiving(scenario.settings.mtu, pdu));
+         (direction == Direction::kUplink ? pdu.work.packets : on_receiving(scenario.settings.mtu, pdu));
 }
 
 Shortfall try_servers(const Scenario& scenario, std::span<const protocol::Pair> pairs, const Load& load,

@@ -70,6 +70,9 @@ class AdmissionPolicy {
   virtual Nanos haste(Slot /*slot*/) const { return 0; }
   /// The share of the link that the pool has granted for this slot.
   virtual double downlink_use(Slot /*slot*/) const { return 0; }
+  /// How long the link would take for all that the pool wants in it, or a host's port if that is longer. None
+  /// until the dealer has said.
+  virtual std::optional<Nanos> downlink_load(Slot /*slot*/) const { return std::nullopt; }
   /// The work that could be added now without making any admitted slot late.
   virtual Nanos slack() const { return 0; }
   /// Whether some of the cores' time is wanted by nobody, for work that can wait.

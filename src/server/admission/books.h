@@ -20,7 +20,8 @@ struct alignas(64) LinkPage {
   SlotCounter overdue;
   SlotCounter conforming;
   SlotCounter excess;
-  SlotCounter dealt;
+  SlotCounter dealt;     ///< one more than the load that it gave, in nanoseconds of the link
+  SlotCounter reported;  ///< how many plans had come by the report
 };
 
 /// What decides how far the samples' windows are stretched.

@@ -42,6 +42,12 @@ double LinkArbiter::use(Slot slot) const {
   return all > 0 ? 1 - static_cast<double>(page.left.get(slot)) / static_cast<double>(all) : 1;
 }
 
+std::optional<Nanos> LinkArbiter::load(Slot slot) const {
+  const LinkPage& page = pages_[slot];
+  if (page.dealt.get(slot) == 0 || page.plans.get(slot) != page.reported.get(slot)) return std::nullopt;
+  return page.dealt.get(slot) - 1;
+}
+
 // Whoever was heard for the last slot is worth waiting for.
 bool LinkArbiter::is_gathered(Slot slot, Nanos now, int more) const {
   return now >= slot_start(slot) + timing_.reports ||
@@ -62,6 +68,10 @@ std::optional<protocol::LinkReport> LinkArbiter::take_report(Nanos now, Nanos po
   LinkPage& page = pages_[slot];
   Wants wanted = wants(slot);
   const std::int64_t left = std::max<std::int64_t>(page.left.get(slot), 0);
+  page.reported.set(slot, page.plans.get(slot));
+  const protocol::SlotDemand demand{
+      on_wire(page.brought.get(slot) - left + wanted.conforming + wanted.excess),
+      on_wire(page.brought.get(slot))};
   // An overdue block that is too large for this host needs all of it from the dealer, in one piece.
   if (wanted.overdue <= left) wanted.overdue = 0;
   wanted.conforming -= wanted.overdue;
@@ -79,14 +89,15 @@ std::optional<protocol::LinkReport> LinkArbiter::take_report(Nanos now, Nanos po
                               .spare = spare,
                               .overdue = on_wire(wanted.overdue),
                               .conforming = on_wire(wanted.conforming - needed),
-                              .excess = on_wire(wanted.excess)};
+                              .excess = on_wire(wanted.excess),
+                              .news = {.demand = demand}};
 }
 
-void LinkArbiter::on_deal(Slot slot, std::int64_t bytes) {
+void LinkArbiter::on_deal(Slot slot, std::int64_t bytes, Nanos load) {
   if (reported_[slot] != slot) return;
   reported_[slot].reset();
   pages_[slot].left.add(slot, bytes);
-  pages_[slot].dealt.set(slot, 1);
+  pages_[slot].dealt.set(slot, 1 + load);
 }
 
 }  // namespace ranpool::server

@@ -41,6 +41,9 @@ class LinkArbiter {
   /// How full the link is. The dealer gives each host an equal part of what nobody wants.
   double use(Slot slot) const;
 
+  /// What the dealer gave with its answer, unless this host has had more plans than it reported.
+  std::optional<Nanos> load(Slot slot) const;
+
   bool has_plans(Slot slot) const { return pages_[slot].plans.get(slot) > 0; }
   /// Whether the slot's plans are all here, or no longer worth waiting for, with `more` that are not counted
   /// yet.
@@ -53,7 +56,7 @@ class LinkArbiter {
   // For the first shard.
   /// What must go to the dealer, once for each slot. Lowers `wake` to when to ask again.
   std::optional<protocol::LinkReport> take_report(Nanos now, Nanos poll, Nanos& wake);
-  void on_deal(Slot slot, std::int64_t bytes);
+  void on_deal(Slot slot, std::int64_t bytes, Nanos load = 0);
 
  private:
   std::int64_t kept_from(const Request& request) const;

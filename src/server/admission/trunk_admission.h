@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/downlink_windows.h"
 #include "server/admission/admission_policy.h"
 #include "server/admission/hastener.h"
 #include "server/admission/link_arbiter.h"
@@ -45,6 +46,9 @@ class TrunkAdmission final : public AdmissionPolicy {
   protocol::SampleWindow samples(Slot slot) const override { return books_.samples(slot); }
   Nanos haste(Slot slot) const override { return hastener_.length(slot); }
   double downlink_use(Slot slot) const override { return way_of(Direction::kDownlink).link.use(slot); }
+  std::optional<Nanos> downlink_load(Slot slot) const override {
+    return way_of(Direction::kDownlink).link.load(slot);
+  }
   Nanos slack() const override { return cores_.lane(0).slack(); }
   bool has_spare_time() const override { return has_spare_time_; }
   void add_unplanned(int lane, Nanos work) override;
@@ -75,6 +79,8 @@ class TrunkAdmission final : public AdmissionPolicy {
   const Way& way_of(Direction direction) const { return ways_[static_cast<std::size_t>(direction)]; }
   Queue& open(Direction direction, Slot slot);
   std::int64_t guarantee(Slot slot) const;
+  /// How many slots of the link a tick's downlink is granted.
+  double downlink_slots(Slot slot) const;
   void serve(Direction direction, Queue& queue, Nanos now);
   bool must_wait(int lane, Nanos work) const;
   bool has_room_for(std::span<const Request> requests) const;
@@ -87,6 +93,7 @@ class TrunkAdmission final : public AdmissionPolicy {
 
   const protocol::Settings& settings_;
   const protocol::Timing timing_;
+  protocol::DownlinkWindows downlink_windows_{settings_};
   HostBooks& books_;
   SlotRing<PathPage>& path_;
   ShardCores cores_;
