@@ -10,6 +10,8 @@
 #include <set>
 #include <system_error>
 
+#include "base/prefetch.h"
+
 namespace ranpool {
 namespace {
 
@@ -102,7 +104,7 @@ RANPOOL_READS_FREE_MEMORY void* Arena::allocate(std::size_t size) {
   void* memory = recent.newest;
   if (memory != nullptr) {
     recent = {recent.newest->next, recent.grains - grains};
-    __builtin_prefetch(recent.newest, 1);
+    if (recent.newest != nullptr) prefetch_to_write(recent.newest, size <= kLargeBytes ? size : 1);
   } else {
     memory = carve(index, grains);
     // The one step that is not constant in time, and it is taken only in place of a failure.

@@ -7,7 +7,7 @@ namespace ranpool::spool {
 /// What the spool knows of a held block.
 struct Entry {
   protocol::CopyId id;
-  Buffer bytes;
+  Bytes bytes;
   protocol::Origin origin;
   protocol::AttemptId attempt;  ///< its latest
   bool at_mark = false;

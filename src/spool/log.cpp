@@ -95,7 +95,7 @@ bool Log::gather(Queue& from, Queue& to, std::size_t limit) {
         bytes_ + Format::padded(writing_->size) + most > limit) {
       break;
     }
-    write.size = format_.append(write.buffer, write.size, entry.as_copy(), entry.bytes.bytes());
+    write.size = format_.append(write.buffer, write.size, entry.as_copy(), entry.bytes);
     if (&to == &write.fresh) {
       write.oldest = std::min(write.oldest, entry.spool_due);
       context_.count(Counter::spooled_blocks);

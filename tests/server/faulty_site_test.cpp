@@ -134,7 +134,8 @@ TEST_F(SharedMemory, ASiteThatCallsEachBlockAwaitedLeavesRoomForAnothers) {
   Quota quota(context, relayer, spool);
   HeldBlock block;
   block.id.user = kUser;
-  block.bytes = context.arena.buffer(kBlockBytes);
+  const Buffer bytes = context.arena.buffer(kBlockBytes);
+  block.bytes = bytes.bytes();
   while (quota.fits(kUser, kBlockBytes, true)) quota.charge(block);
   EXPECT_TRUE(quota.fits(neighbour, kBlockBytes, false));
 }

@@ -145,6 +145,17 @@ TEST_F(SmallPool, APlanOfAnotherRunTakesNoPartInAnOpenSlot) {
   EXPECT_EQ(holders(), 0);
 }
 
+TEST_F(SmallPool, AnEmptyPlanThatComesTwiceOrLateLeavesAnOpenSlotAlone) {
+  cell.add(kSlot, kUser, 0);
+  stage.run_until(slot_start(kSlot));
+  for (const NodeId server : {kOwner, kStandby}) {
+    for (const Slot slot : {kSlot, kSlot - 1, kSlot + 1})
+      stage.say({kSite}, server, PlanHeader{.slot = slot, .pair = {kOwner, kStandby}, .run = stage.run()});
+  }
+  EXPECT_EQ(end_of(kSlot), history::End::kAcked);
+  EXPECT_EQ(stage.counter(kOwner, Counter::bad_messages), 0);
+}
+
 TEST_F(SmallPool, AServerThatHasLeftStillReleasesItsBlocksAndFreesThem) {
   cell.add(kSlot, kUser, 0);
   ASSERT_EQ(end_of(kSlot), history::End::kAcked);

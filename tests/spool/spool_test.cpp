@@ -17,6 +17,10 @@ constexpr std::size_t kLimit = std::size_t{1} << 20;
 
 /// One server's held blocks and spool, through its lives, on a modelled disk.
 struct Holder {
+  struct Held : Entry {
+    std::vector<std::uint8_t> memory;
+  };
+
   explicit Holder(const rig::DiskFaults& faults = {}, std::uint64_t seed = 1,
                   protocol::AckAfter acks = protocol::AckAfter::kMemory)
       : disk([this] { return now(); }, faults, seed, acks == protocol::AckAfter::kDisk) {
@@ -70,11 +74,12 @@ struct Holder {
   }
   Entry* keep(const protocol::Copy& copy, Bytes bytes) {
     const auto [place, is_new] = held.try_emplace(copy.block.seq);
-    Entry& entry = place->second;
+    Held& entry = place->second;
     if (is_new) held_bytes += bytes.size() + Format::kRecordOverheadBytes;
     entry.id = copy.block;
     entry.attempt = copy.attempt;
-    entry.bytes = context->arena.copy_of(bytes);
+    entry.memory.assign(bytes.begin(), bytes.end());
+    entry.bytes = entry.memory;
     return &entry;
   }
 
@@ -85,7 +90,7 @@ struct Holder {
   std::optional<protocol::Context> context;
   std::optional<HostSpool> host_spool;
   std::optional<Spool> spool;
-  std::map<Seq, Entry> held;
+  std::map<Seq, Held> held;
   std::size_t held_bytes = 0;
 };
 

@@ -55,6 +55,18 @@ TEST_F(ThreeCores, ARoundIsLeftToItsHomeCoreUntilItIsOverdue) {
   EXPECT_EQ(round_for(1, kDue + micros(50)), kNothing) << "two cores had one shard at once";
 }
 
+TEST_F(ThreeCores, APressedShardIsPolledSoonerForOneRound) {
+  Nanos now = kNow;
+  scheduler.hurry(0);
+  for (const bool is_pressed : {true, false}) {
+    ASSERT_EQ(round_for(0, now), 0);
+    scheduler.end_round(0, 0, now, kNever, false, is_pressed);
+    scheduler.poll(0, now);
+    now += is_pressed ? Scheduler::kPressedInterval : Scheduler::kRoundInterval;
+    EXPECT_EQ(scheduler.due(0, true), now);
+  }
+}
+
 TEST_F(ThreeCores, ABreakIsOnlyForOverdueHeartbeatsAndHurriedShards) {
   EXPECT_EQ(scheduler.next_urgent(0, kNow), std::nullopt);
   EXPECT_EQ(scheduler.next_urgent(0, 2 * kDue), kHeartbeats);

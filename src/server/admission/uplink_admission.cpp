@@ -81,8 +81,8 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
   borne_.reserve(parts.context.settings.sites);
 }
 
-fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Attempt& attempt) const {
-  fronthaul::Section section = protocol::uplink_section(parts_.context.settings, attempt.pusch);
+fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Attempt& attempt) {
+  fronthaul::Section section = attempt.section;
   section.id = slot.id_of(attempt).index | (slot.is_owner ? 0 : protocol::kGrantedByStandby);
   return section;
 }

@@ -24,7 +24,7 @@ class UplinkAdmission {
   Nanos on_time();
 
  private:
-  fronthaul::Section section_of(const UplinkSlot& slot, const Attempt& attempt) const;
+  static fronthaul::Section section_of(const UplinkSlot& slot, const Attempt& attempt);
   Request request_for(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for_records(const UplinkSlot& slot) const;
   /// A plan that `is_new` has yet to bring its link bytes.

@@ -19,14 +19,15 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
   protocol::ListHook relay_hook;
 
   Copy copy = Copy::kWanted;
+  Ack ack = Ack::kByPartner;
   NodeId partner;
   std::uint32_t partner_epoch = 0;  ///< kPaired holds only while this is the partner's epoch
   Nanos copy_time = 0;              ///< when it was last sent, or paired
-  Ack ack = Ack::kByPartner;
-  NodeId heard_from;  ///< only for the history, which must not take the pairing's word
+  NodeId heard_from;                ///< only for the history, which must not take the pairing's word
 
   std::uint16_t repeats = 0;
   std::uint16_t parts_sent = 0;  ///< of the repeat that is under way
+  std::uint16_t log_offset = 0;  ///< of its BlockLog::Record, in which its bytes follow it
   Nanos relay_due = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "protocol/ledger_messages.h"
 #include "protocol/settings.h"
+#include "server/storage/block_log.h"
 #include "server/storage/held_block.h"
 
 namespace ranpool::server {
@@ -12,11 +13,11 @@ namespace ranpool::server {
 class HeldBlocks {
  public:
   HeldBlocks(const protocol::Settings& settings, Arena& arena)
-      : arena_(arena), places_per_site_(settings.users_per_site()), sites_(settings.sites) {}
+      : arena_(arena), log_(arena), places_per_site_(settings.users_per_site()), sites_(settings.sites) {}
   ~HeldBlocks() {
     for (ArenaArray<BlocksOfPlace>& places : sites_) {
       for (BlocksOfPlace& place : places)
-        place.clear_and_dispose([this](HeldBlock* block) { arena_.destroy(block); });
+        place.clear_and_dispose([this](HeldBlock* block) { destroy(*block); });
     }
   }
 
@@ -56,11 +57,17 @@ class HeldBlocks {
   std::size_t size() const { return size_; }
 
   /// The block must be absent, and of one of the pool's sites. Null if the arena is full.
-  HeldBlock* insert(const protocol::CopyId& id) {
+  HeldBlock* insert(const protocol::CopyId& id, Bytes bytes) {
     BlocksOfPlace* place = make_place(id.user);
-    HeldBlock* block = place == nullptr ? nullptr : arena_.create<HeldBlock>();
-    if (block == nullptr) return nullptr;
+    const auto [memory, offset] =
+        place == nullptr ? BlockLog::Record{} : log_.allocate(sizeof(HeldBlock) + bytes.size());
+    if (memory == nullptr) return nullptr;
+    auto* const block = new (memory) HeldBlock;
+    auto* const kept = reinterpret_cast<std::uint8_t*>(block + 1);
+    copy_bytes(bytes, kept);
     block->id = id;
+    block->bytes = {kept, bytes.size()};
+    block->log_offset = offset;
     place->insert(*block);
     ++size_;
     return block;
@@ -76,7 +83,7 @@ class HeldBlocks {
     freed.after = std::max(freed.after, block.id.seq + 1);
     if (call > freed.call) std::tie(freed.call, freed.last) = std::pair(call, block.id.seq);
     place.erase(BlocksOfPlace::s_iterator_to(block));
-    arena_.destroy(&block);
+    destroy(block);
     --size_;
   }
 
@@ -103,10 +110,18 @@ class HeldBlocks {
     std::uint64_t call = 0;  ///< the latest
     Seq last = 0;            ///< the number that it listed
   };
-  struct BlocksOfPlace : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<KeyOf>,
-                                               boost::intrusive::constant_time_size<false>> {
+  /// Its first cache line is all that a block's coming and going mostly touch.
+  struct alignas(64) BlocksOfPlace : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<KeyOf>,
+                                                           boost::intrusive::constant_time_size<false>> {
     std::array<Freed, protocol::Held::kMostFreed> freed;  ///< the latest first
   };
+
+  void destroy(HeldBlock& block) {
+    const BlockLog::Record record{&block, block.log_offset};
+    const std::size_t bytes = sizeof block + block.bytes.size();
+    block.~HeldBlock();
+    log_.release(record, bytes);
+  }
 
   BlocksOfPlace* make_place(UserId user) {
     ArenaArray<BlocksOfPlace>& places = sites_[user / places_per_site_];
@@ -120,6 +135,7 @@ class HeldBlocks {
   }
 
   Arena& arena_;
+  BlockLog log_;
   UserId places_per_site_;
   std::vector<ArenaArray<BlocksOfPlace>> sites_;
   std::size_t size_ = 0;

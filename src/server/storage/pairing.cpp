@@ -57,7 +57,7 @@ bool Pairing::pair(HeldBlock& block, NodeId partner) {
 }
 
 void Pairing::write_copy(const HeldBlock& block, protocol::Outbox& outbox) {
-  outbox.add_with(block.as_copy(), block.bytes.bytes());
+  outbox.add_with(block.as_copy(), block.bytes);
 }
 
 void Pairing::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {

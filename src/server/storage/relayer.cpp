@@ -53,7 +53,7 @@ void Relayer::move(HeldBlock& block, Queue& queue, Nanos wait) const {
 
 void Relayer::track(HeldBlock& block) { move(block, upper_of(block).recent, kFirstRepeat); }
 
-void Relayer::relay(const HeldBlock& block) { write(block, block.bytes.bytes()); }
+void Relayer::relay(const HeldBlock& block) { write(block, block.bytes); }
 
 void Relayer::write(const HeldBlock& block, Bytes bytes) {
   upper_of(block).outbox.add_with(relay_of(block), bytes);
@@ -140,7 +140,7 @@ std::size_t Relayer::write_packet(Upper& upper, HeldBlock& block) {
   protocol::RelayPart part{relay_of(block), static_cast<std::uint16_t>(room - kAround)};
   // A full queue drops the same packets of each burst, so each repeat begins with another part.
   part.index = static_cast<std::uint16_t>((block.parts_sent + block.repeats) % part.count());
-  const Bytes bytes = part.of(block.bytes.bytes());
+  const Bytes bytes = part.of(block.bytes);
   const std::size_t size = bytes.size() + kAround;
   // One lost piece loses a whole datagram, so a full port would let no long one through.
   if (upper.packed == 0 || upper.packed + size > room) flush(upper);

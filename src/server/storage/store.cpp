@@ -26,7 +26,7 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Relayer& re
       spool_(context, spool),
       quota_(context, relayer, spool_),
       // Its size classes round up.
-      arena_(quota_.ceiling() + quota_.ceiling() / 4,
+      arena_(quota_.ceiling() + quota_.ceiling() / 4 + BlockLog::kMostBytes,
              context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
       pairing_(context, peers),
       blocks_(context.settings, arena_),
@@ -62,13 +62,11 @@ bool Store::has_partners_for(int site) {
 }
 
 HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
-  Buffer buffer = arena_.copy_of(bytes);
-  HeldBlock* block = buffer ? blocks_.insert(copy.block) : nullptr;
+  HeldBlock* block = blocks_.insert(copy.block, bytes);
   if (block == nullptr) {
     context_.count(node::Counter::out_of_memory);
     return nullptr;
   }
-  block->bytes = std::move(buffer);
   block->attempt = copy.attempt;
   block->at_mark = copy.at_mark;
   block->snr = copy.snr;
@@ -109,7 +107,7 @@ HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t di
     // Under BlockCheck::kCrc two servers can pass different bytes. Nothing says which are right, and either
     // may have been acknowledged. So each keeps its own as a copy of the other's, and one Confirm frees both.
     if (!bytes.empty() && !std::ranges::equal(bytes.last(protocol::kBlockCheckBytes),
-                                              block->bytes.bytes().last(protocol::kBlockCheckBytes))) {
+                                              block->bytes.last(protocol::kBlockCheckBytes))) {
       context_.host.log(true, "two decodings of block " + std::to_string(count_of(copy.block.seq)) +
                                   " of user " + std::to_string(copy.block.user) +
                                   " passed their CRC with different bytes");
@@ -147,7 +145,7 @@ Nanos Store::catch_up() {
     HeldBlock& block = restored_.front();
     restored_.pop_front();
     pairing_.want_copy(block);
-    announce(block, history::digest(block.bytes.bytes()));
+    announce(block, history::digest(block.bytes));
     context_.count(node::Counter::spool_restored_blocks);
   }
   context_.counters.set(node::Counter::held_blocks, static_cast<std::int64_t>(blocks_.size()));
@@ -246,10 +244,7 @@ bool Store::on_confirms(Boot upper, Bytes payload) {
   };
   for_each([&](const protocol::Confirm& confirm) { blocks_.warm(confirm.block.user); });
   for_each([&](const protocol::Confirm& confirm) {
-    const HeldBlock* block = blocks_.find(confirm.block);
-    if (block == nullptr) return;
-    prefetch_to_write(block, sizeof *block);
-    prefetch_to_write(block->bytes.data() - Buffer::kHeaderBytes, 1);
+    if (const HeldBlock* block = blocks_.find(confirm.block)) prefetch_to_write(block, sizeof *block);
   });
   return for_each([&](const protocol::Confirm& confirm) {
     if (HeldBlock* block = blocks_.find(confirm.block)) forget(*block, upper, confirm.call);

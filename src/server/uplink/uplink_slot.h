@@ -6,18 +6,14 @@
 namespace ranpool::server {
 
 /// One entry of a plan, as one server of the pair sees it.
-struct Attempt {
-  protocol::PlanEntry entry;
-  phy::Pusch pusch;  ///< has no PRBs until the entry arrives, or if that breaks a rule
-  RunId run = 0;
-  protocol::Origin origin;
+struct alignas(64) Attempt {
+  /// A server that does not decode it mostly reads only this much, which ends before `pusch`.
+  static constexpr std::size_t kStandbyBytes = 128;
+
   fronthaul::SampleRuns samples;
-  Work work;
-  Nanos serial = 0;  ///< as in its Request
-  std::int32_t link_bytes = 0;
-  /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
-  std::uint16_t code_blocks = 0;
   DecodeJob* job = nullptr;
+  fronthaul::Section
+      section;  ///< with no id. It has no PRBs until the entry arrives, or if that breaks a rule
   AttemptAdmission admission;
   bool has_entry = false;
   bool mine = false;  ///< the samples name this server's grant
@@ -27,7 +23,18 @@ struct Attempt {
   bool passed = false;
   bool kept = false;
   bool in_flight = false;
-  bool has_parts = false;              ///< earlier attempts have passed some, here or at the partner
+  bool has_parts = false;  ///< earlier attempts have passed some, here or at the partner
+  bool is_first = false;   ///< no earlier attempt can have left soft state, and it is decoded whole
+  /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
+  std::uint16_t code_blocks = 0;
+  std::int32_t link_bytes = 0;
+  RunId run = 0;
+  protocol::PlanEntry entry;
+  Work work;
+  Nanos serial = 0;  ///< as in its Request
+
+  phy::Pusch pusch;
+  protocol::Origin origin;
   Slot kept_from = slot_at(kLongAgo);  ///< its site has dropped the block's attempts from before
 
   protocol::CopyId id() const { return {run, entry.block.user, entry.block.seq}; }
@@ -49,6 +56,7 @@ struct UplinkSlot {
   bool is_owner = false;
   bool site_hears_partner = true;
   bool is_measured = false;
+  bool has_samples = false;
   /// Its plan lay unread for too long to be answered. Its samples are taken only as soft state.
   bool is_only_kept = false;
   std::uint16_t waiting = 0;  ///< as in its PlanHeader
