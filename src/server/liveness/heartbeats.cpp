@@ -81,6 +81,21 @@ void Heartbeats::update() {
   }
 }
 
+// A silence counts from when the last datagram came, and not from the poll that found it. But if the others
+// fell silent with it, the network has more likely stalled, and the peer has the benefit of that doubt.
+Nanos Heartbeats::silent_for_longer(NodeId server, Nanos heard, Nanos patience) const {
+  const Nanos came = std::min(liveness_.came(server), heard);
+  if (came == heard || context_.now < came + patience) return heard - came;
+  bool has_others = false;
+  for (const NodeId other : liveness_.contacts()) {
+    const Contact& contact = contacts_[other.index()];
+    if (other == server || !contact.promised || contact.state.down) continue;
+    if (liveness_.came(other) > came + context_.timing.heartbeat) return heard - came;
+    has_others = true;
+  }
+  return has_others ? 0 : heard - came;
+}
+
 // A batch that stands in for a heartbeat may be lying unread. The shards look just before the silence is
 // over. If they are slow to, the peer is asked for heartbeats of its own, and has a silence to send one.
 Nanos Heartbeats::judge(NodeId server, Nanos heard, Nanos patience) {
@@ -113,10 +128,11 @@ Nanos Heartbeats::watch() {
     const Nanos patience = silence + doubts * context_.timing.heartbeat;
     if (read_until >= heard + context_.timing.down) {
       liveness_.lose(server, heard);
-    } else {
-      due =
-          std::min({due, heard + context_.timing.down, is_watched ? judge(server, heard, patience) : kNever});
+      continue;
     }
+    due = std::min(due, heard + context_.timing.down);
+    if (is_watched)
+      due = std::min(due, judge(server, heard, patience - silent_for_longer(server, heard, patience)));
   }
   return due;
 }

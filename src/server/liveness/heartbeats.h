@@ -35,6 +35,7 @@ class Heartbeats final : public node::Node {
 
   bool is_silent() const;
   void update();
+  Nanos silent_for_longer(NodeId server, Nanos heard, Nanos patience) const;
   /// These return when there is more to do.
   Nanos watch();
   Nanos judge(NodeId server, Nanos heard, Nanos patience);

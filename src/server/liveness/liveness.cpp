@@ -9,6 +9,10 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr int kAllKnowAll = 8;
+// A queue that has never been found empty has a doubt with no bound.
+constexpr Nanos kLongestDoubt = millis(1000);
+constexpr Nanos kSilencePerJitter = 20;
+constexpr Nanos kRiseShare = 8;
 
 }  // namespace
 
@@ -69,6 +73,21 @@ bool Liveness::change(Peer& other, Edit&& edit) {
   return true;
 }
 
+// Where arrivals are dated by polling, a dead server's last datagram would seem up to a heartbeat younger
+// than it is, and its takeover would wait as long. So it is dated by its sender's clock, with the delay that
+// fits what is known of this arrival and is nearest to the last one's.
+Nanos Liveness::arrival_of(const node::Datagram& datagram) {
+  if (datagram.arrival_doubt == 0) return datagram.arrived;
+  std::atomic<Nanos>& usual = peer(datagram.envelope.from).delay;
+  const Nanos most = datagram.arrived - datagram.envelope.sent;
+  const Nanos last = usual.load(kRelaxed);
+  const Nanos delay = std::clamp(last, most - std::min(datagram.arrival_doubt, kLongestDoubt), most);
+  // One that was held up says little of the next.
+  if (delay != last) usual.store(delay < last ? delay : last + (delay - last) / kRiseShare, kRelaxed);
+  // That is the least delay, and most datagrams take a little longer.
+  return datagram.envelope.sent + std::min(delay + settings_.silence / kSilencePerJitter, most);
+}
+
 bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   const node::Envelope& envelope = datagram.envelope;
   Peer& sender = peer(envelope.from);
@@ -76,6 +95,8 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   if (envelope.life < life || (envelope.life == life && envelope.boot != sender.boot)) return false;
   if (envelope.life == life && envelope.sent <= sender.newest_sent.load(kRelaxed)) return true;
   sender.newest_sent.store(envelope.sent, kRelaxed);
+  if (const Nanos came = arrival_of(datagram); came > sender.came.load(kRelaxed))
+    sender.came.store(came, kRelaxed);
   if (datagram.arrived > sender.heard.load(kRelaxed)) sender.heard.store(datagram.arrived, kRelaxed);
   if (envelope.life == life && !sender.is_absent) return true;
 

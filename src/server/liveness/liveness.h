@@ -53,6 +53,8 @@ class Liveness {
   /// That life, and the start that was first heard in it.
   std::pair<Life, Boot> newest(NodeId server) const;
   Nanos heard(NodeId server) const { return peer(server).heard.load(std::memory_order_relaxed); }
+  /// When that datagram is thought to have come. It is earlier where arrivals are dated by polling.
+  Nanos came(NodeId server) const { return peer(server).came.load(std::memory_order_relaxed); }
   /// Returns whether to read the datagram: not if it is from a life known to be dead.
   bool hear(const node::Datagram& datagram, Nanos now);
   void on_hello(NodeId server, const protocol::Hello& hello);
@@ -104,6 +106,8 @@ class Liveness {
     alignas(64) std::atomic<Nanos> newest_sent =
         kLongAgo;  ///< by its clock, so that a replay is no sign of life
     std::atomic<Nanos> heard = kLongAgo;
+    std::atomic<Nanos> came = kLongAgo;
+    std::atomic<Nanos> delay = kNever;  ///< from its clock to this one's: see arrival_of
     std::atomic<Nanos> assured_until = kLongAgo;
     std::atomic<Nanos> batch_sent = kLongAgo;
     std::atomic<std::uint64_t> readers = 0;  ///< a bit for each shard
@@ -121,6 +125,7 @@ class Liveness {
 
   Peer& peer(NodeId server) { return peers_[server.index()]; }
   const Peer& peer(NodeId server) const { return peers_[server.index()]; }
+  Nanos arrival_of(const node::Datagram& datagram);
   /// Calls `edit(state)` under the lock, and tells the shards if that changed it.
   template <typename Edit>
   bool change(Peer& other, Edit&& edit);
