@@ -279,7 +279,7 @@ TEST(Decoder, GivesTheSameAnswerOnEveryTargetWhateverItDecodedBefore) {
   // More codes than the decoder keeps routes for.
   for (int i = 0; i < 300; ++i) {
     const int mcs = static_cast<int>(random() % kMcsTable.size());
-    Harq harq(mcs, 1 + static_cast<int>(random() % 6), random);
+    Harq harq(mcs, 1 + static_cast<int>(random() % (i % 5 == 0 ? 60 : 6)), random);
     harq.send(0, 1.1 * mcs - 3);
     if (i % 4 == 0) harq.send(1 + i % 3, 1.1 * mcs - 6);
     const DecodeResult expected = harq.decode(decoder, 0);
