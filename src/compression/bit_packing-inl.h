@@ -21,18 +21,6 @@ inline constexpr std::size_t kBlockBytes = 16;
 using ByteTag = hn::ScalableTag<std::uint8_t>;
 inline constexpr std::size_t kBlocks = hn::MaxLanes(ByteTag()) / kBlockBytes;
 
-/// Fills each block from `address_of(block)`.
-template <class D, class AddressOf>
-HWY_INLINE hn::Vec<D> gather_blocks(D d, AddressOf address_of, std::size_t first = 0) {
-  if constexpr (hn::MaxLanes(D()) == kBlockBytes) {
-    return hn::LoadU(d, address_of(first));
-  } else {
-    const hn::Half<D> half;
-    const std::size_t upper = first + hn::MaxLanes(half) / kBlockBytes;
-    return hn::Combine(d, gather_blocks(half, address_of, upper), gather_blocks(half, address_of, first));
-  }
-}
-
 /// Joins each two neighbouring lanes, whose top `bits` bits are in use and the rest zero, at the top of one
 /// `Wide` lane, the first one highest.
 template <typename Wide, class V>

@@ -13,18 +13,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 
-/// Times -j.
-HWY_INLINE PairVector turned_back(PairVector samples) {
-  const Parts d;
-  alignas(16) static constexpr std::int32_t kSwapped[] = {0x01000302, 0x05040706, 0x09080B0A, 0x0D0C0F0E};
-  const auto swapped = hn::BitCast(d, hn::TableLookupBytes(samples, hn::LoadDup128(Pairs(), kSwapped)));
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  return {_mm512_mask_subs_epi16(swapped.raw, 0xAAAAAAAA, _mm512_setzero_si512(), swapped.raw)};
-#else
-  return hn::BitCast(Pairs(), hn::OddEven(hn::SaturatedSub(hn::Zero(d), swapped), swapped));
-#endif
-}
-
 /// Gives the normal equations of one vector of subcarriers after another.
 template <int Layers, bool Drifts>
 class Matching {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <span>
 
-#include "nr/modulation/pdu.h"
+#include "nr/modulation/aligned_vector.h"
+#include "nr/modulation/pusch_samples.h"
 
 namespace ranpool::nr {
 
@@ -30,8 +30,6 @@ struct PilotPattern {
   float gain;
 
   int groups() const { return layers > 2 ? 2 : 1; }
-  /// Readings are kept for each group of each antenna in turn.
-  int antenna_of(std::size_t readings) const { return static_cast<int>(readings) >> (groups() - 1); }
   /// In each group.
   int combs() const { return layers > 1 ? 2 : 1; }
   /// The channels that are estimated for each antenna. Three layers are taken for four.
@@ -48,52 +46,79 @@ struct PilotPattern {
   Clock clock() const;
 };
 
-/// One antenna's channel as the pilots of one CDM group show it, before any smoothing: a reading for every
-/// second subcarrier of each folded symbol.
+/// One value for each antenna. It is 0 for those that are absent or left out.
+using PerAntenna = std::array<float, kMaxAntennas>;
+
+/// All that was heard of one pilot is one vector, or a few. So no step of an estimate has a tail, or a loop
+/// over the antennas, which is most of what a narrow one would cost (journal/one-estimator.md).
+struct alignas(64) Reading {
+  /// For each antenna in turn: the early symbol's real and imaginary part, and the late one's.
+  std::array<float, 4 * kMaxAntennas> lanes;
+
+  Complex at(int antenna, int symbol) const {
+    return {lanes[4 * antenna + 2 * symbol], lanes[4 * antenna + 2 * symbol + 1]};
+  }
+  /// The same lanes may hold two samples of a power for each of two pilots.
+  float mean_of(int antenna, int pilot) const {
+    return (at(antenna, pilot).real() + at(antenna, pilot).imag()) / 2;
+  }
+};
+
+inline constexpr int kMaxPilots = kMaxGridPrbs * kPilotsPerPrb;
+
+/// The channel as the pilots of one CDM group show it, before any smoothing.
 struct PilotReadings {
-  static constexpr int kStride = (kMaxGridPrbs * kPilotsPerPrb / kMaxFloatLanes + 3) * kMaxFloatLanes;
-  static constexpr int kMost = 2 * kMaxAntennas;
+  static constexpr int kZerosAfter = 10;
 
   /// In one symbol.
-  int count = 0;
+  int count;
+  int antennas;
+  /// A reading times this is the channel.
+  float scale;
+  /// Radians from one pilot to the next, which have been taken out.
+  float ramp;
+  /// Of the channel.
+  PerAntenna mean_power;
   /// The noise power on one resource element, by the empty subcarriers, whatever the channel does. Where
   /// there are none it is a first guess, by how neighbouring readings differ.
-  float empty_noise = 0;
-  /// Of the two symbols' mean, and of half their difference.
-  float energy = 0;
-  float change_energy = 0;
-  /// The next four tell a flat channel, and so are set only for a lone antenna. Of that mean: the sum, and
-  /// the sum weighted by the distance above the middle. Of that half: the sum.
-  Complex sum;
-  Complex moment;
-  Complex change;
-  /// The sum of the squares of each pilot's noise energy: on its two empty elements and in that difference.
-  float noise_squares = 0;
-  /// The early symbol's real and imaginary parts, then the late one's, each kStride long. Zeros fill the last
-  /// vector, and kMaxFloatLanes more.
-  alignas(64) std::array<float, 4 * kStride> planes;
-  /// The mean power on the subcarrier above each pilot.
-  alignas(64) std::array<float, kStride> empty;
+  PerAntenna empty_noise;
+  /// The pilots that are 0 in every symbol.
+  std::array<int, kMaxAntennas> zeros;
+  std::array<Reading, kMaxPilots + kZerosAfter> pilots;
+  /// For each two pilots, the power on the subcarriers above them.
+  std::array<Reading, kMaxPilots / 2> empty;
 
-  float* symbol(int index) { return &planes[2 * index * kStride]; }
-  const float* symbol(int index) const { return &planes[2 * index * kStride]; }
-  void end_in_zeros() {
-    for (int plane = 0; plane < 4; ++plane)
-      std::fill_n(&planes[plane * kStride + count], 2 * kMaxFloatLanes, 0.0F);
+  /// All but `empty`.
+  void copy_to(PilotReadings& other) const;
+  /// Leaves this ramp taken out, in place of the last one.
+  void take_out(float new_ramp);
+};
+
+/// Over the CDM groups, of which an antenna may hear only one.
+inline float mean_power(std::span<const PilotReadings> groups, int antenna) {
+  return (groups.front().mean_power[antenna] + groups.back().mean_power[antenna]) / 2;
+}
+
+/// An instance is one thread's scratch memory, and only the constructor allocates.
+class PilotReader {
+ public:
+  /// For up to so many layers.
+  explicit PilotReader(int layers);
+
+  /// Fills `groups`. A pilot symbol that is silent while another is heard is left out of them and of the
+  /// pattern.
+  PilotPattern read(const PuschPdu& pdu, const PuschSamples& samples);
+  std::span<PilotReadings> groups(const PilotPattern& pattern) {
+    return std::span(readings_).first(pattern.groups());
   }
-  float mean_power() const { return (energy + change_energy) / count; }
-};
+  /// As many again, which are free between reads.
+  std::span<PilotReadings> spares(const PilotPattern& pattern) {
+    return std::span(readings_).last(pattern.groups());
+  }
 
-/// The subcarriers of each DM-RS symbol at the first antenna, by the symbol's number. Each next antenna's are
-/// `antenna_stride` later, and all are followed by kPadding.
-struct PilotSamples {
-  std::array<const Iq*, kGridSymbols> symbols;
-  std::size_t antenna_stride;
-  int antennas;
+ private:
+  AlignedVector<Iq> samples_;
+  AlignedVector<PilotReadings> readings_;
 };
-
-/// Fills one of `out` for each CDM group of each antenna in turn. A pilot symbol that is silent while another
-/// is heard is left out of the readings and of the pattern.
-PilotPattern read_pilots(const PuschPdu& pdu, const PilotSamples& samples, PilotReadings* out);
 
 }  // namespace ranpool::nr

@@ -33,6 +33,14 @@ class Stretches {
 
   bool done() const { return count_ == 0; }
 
+  /// The next stretches, if they are two or more whole symbols without pilots, and otherwise none.
+  SymbolMask take_whole_symbols() {
+    if (first_ != 0 || count_ < 2 * row_ || (symbols_ & pilots_) != 0) return 0;
+    const SymbolMask before = symbols_;
+    for (; count_ >= row_; count_ -= row_) symbols_ &= symbols_ - 1;
+    return before & ~symbols_;
+  }
+
   Stretch next() {
     const int symbol = std::countr_zero(symbols_);
     const int shift = beside_pilots();
