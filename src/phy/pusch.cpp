@@ -10,22 +10,22 @@ struct ShortBlock {
   nr::BaseGraph graph = nr::BaseGraph::k1;
 };
 
-/// By the PRBs of all layers together, less one, and then by MCS.
-struct ShortBlocks
-    : std::array<std::array<ShortBlock, nr::kMcsTable.size()>, std::size_t{kMaxPrbs} * nr::kMaxLayers> {
-  ShortBlocks() {
-    for (std::size_t row = 0; row < size(); ++row) {
-      std::ranges::transform(nr::kMcsTable, (*this)[row].begin(), [&](const nr::Mcs& mcs) {
-        const int bits = nr::transport_block_size(mcs, static_cast<int>(row) + 1);
-        return ShortBlock{bits / 8, nr::choose_graph(bits, mcs.rate)};
-      });
-    }
-  }
-};
+ShortBlock work_out(int prbs, const nr::Mcs& mcs) {
+  const int bits = nr::transport_block_size(mcs, prbs);
+  return {bits / 8, nr::choose_graph(bits, mcs.rate)};
+}
 
-const ShortBlock& short_block(int prbs, int mcs, int layers) {
-  static const ShortBlocks kBlocks;
-  return kBlocks[prbs * layers - 1][mcs];
+/// Most blocks are small, and their table stays in the cache. A wide block's row would be far away.
+ShortBlock short_block(int prbs, int mcs, int layers) {
+  constexpr int kTabledPrbs = 4;
+  static const auto kBlocks = [] {
+    std::array<ShortBlock, kTabledPrbs * nr::kMcsTable.size()> blocks;
+    for (int at = 0; at < std::ssize(blocks); ++at)
+      blocks[at] = work_out(at % kTabledPrbs + 1, nr::kMcsTable[at / kTabledPrbs]);
+    return blocks;
+  }();
+  prbs *= layers;
+  return prbs <= kTabledPrbs ? kBlocks[mcs * kTabledPrbs + prbs - 1] : work_out(prbs, nr::kMcsTable[mcs]);
 }
 
 /// By the bits that a resource element of one layer carries, among the rows of the PDU's modulation.
@@ -67,7 +67,7 @@ Pusch placed(const UplinkCarrier& carrier, Slot slot, UserId user, int transmiss
 Pusch make_pusch(const UplinkCarrier& carrier, Slot slot, UserId user, const ShortPusch& form) {
   constexpr unsigned kRntis = 65519;
   constexpr unsigned kCellIdentities = 1008;
-  const ShortBlock& block = short_block(form.rb_size, form.mcs, form.layers);
+  const ShortBlock block = short_block(form.rb_size, form.mcs, form.layers);
   Pusch pusch = placed(carrier, slot, user, form.transmission, form.mcs, {});
   if (pusch.is_equalised()) pusch.streams = static_cast<std::uint8_t>(form.layers);
   nr::PuschPdu& pdu = pusch.pdu;

@@ -28,5 +28,16 @@ TEST_P(Crcs, MatchTheShiftRegisterAtEveryLength) {
   }
 }
 
+TEST_P(Crcs, OnePassGivesACodeBlocksAndTheWholeBlocks) {
+  Random random(2);
+  for (std::size_t size = 0; size <= kMaxCodeBlockBits / 8; ++size) {
+    const std::vector<std::uint8_t> data = random_bytes(40 + size, random);
+    const Bytes segment = Bytes(data).last(size);
+    std::uint32_t so_far = crc(Crc::k24A, Bytes(data).first(40));
+    EXPECT_EQ(crc_of_segment(segment, so_far), bit_by_bit(0x1800063, 24, segment)) << size;
+    EXPECT_EQ(so_far, bit_by_bit(0x1864CFB, 24, data)) << size;
+  }
+}
+
 }  // namespace
 }  // namespace ranpool::nr
