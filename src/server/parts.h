@@ -77,12 +77,6 @@ class SiteSlots {
     }
     return kNever;
   }
-  /// The same for the timer that ends them all, with `for_each_ending`.
-  template <typename Visit>
-  Nanos end(SlotTimer& timer, Nanos now, Visit&& visit) {
-    return advance(
-        timer, now, [&](Slot slot) { for_each_ending(slot, visit); }, [](const T&) { return true; });
-  }
 
  private:
   static constexpr Slot kNone = slot_at(kLongAgo);

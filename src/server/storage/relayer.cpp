@@ -5,8 +5,6 @@
 namespace ranpool::server {
 namespace {
 
-// A release is of no use before the site's mark, which is up to a slot and two fibre trips behind.
-constexpr Nanos kBatchTime = kSlotTime;
 // Long enough for a block that waits behind two retransmissions of an earlier one.
 constexpr Nanos kFirstRepeat = millis(12);
 constexpr Nanos kLaterRepeats = millis(40);
@@ -188,10 +186,10 @@ void Relayer::try_one(Upper& upper) {
   }
 }
 
+// A release is of no use before the site's mark, which is up to a slot and two fibre trips behind.
 template <typename Speak>
 void Relayer::for_each_upper(bool has_spare_time, Speak speak) {
-  if (context_.now < due_) return;
-  due_ = context_.now + kBatchTime;
+  if (const Slot slot = slot_at(context_.now); std::exchange(sent_in_, slot) == slot) return;
   allowance_.refill(context_.now, has_spare_time);
   ++first_upper_;
   for (std::size_t index = 0; index < uppers_.size(); ++index) {
@@ -231,12 +229,11 @@ void Relayer::tell_handed_on() {
   }
 }
 
-Nanos Relayer::relay_remaining() {
+void Relayer::relay_remaining() {
   for_each_upper(true, [&](Upper& upper) { speak_of_blocks(upper); });
-  return due_;
 }
 
-Nanos Relayer::on_time(bool has_spare_time) {
+void Relayer::on_time(bool has_spare_time) {
   handed_on_.reset();
   for_each_upper(has_spare_time, [&](Upper& upper) {
     if (context_.now >= upper.greeted + upper.greet_gap) {
@@ -247,7 +244,6 @@ Nanos Relayer::on_time(bool has_spare_time) {
     }
     speak_of_blocks(upper);
   });
-  return due_;
 }
 
 }  // namespace ranpool::server

@@ -45,10 +45,11 @@ class Relayer {
   /// Whether it has had time to answer.
   bool misses_upper_of(int site) const;
   /// In place of `on_time`, for a server that has left: it speaks only of the blocks that it holds.
-  Nanos relay_remaining();
+  void relay_remaining();
   /// At once, since it may be stopped at any time, and then as often as it would greet.
   void tell_handed_on();
-  Nanos on_time(bool has_spare_time);
+  /// Call it in every slot. Only the first call sends.
+  void on_time(bool has_spare_time);
 
  private:
   using Queue = protocol::List<HeldBlock, &HeldBlock::relay_hook>;
@@ -100,7 +101,7 @@ class Relayer {
   std::deque<Upper> uppers_;
   Allowance allowance_;
   std::size_t first_upper_ = 0;
-  Nanos due_ = kLongAgo;
+  Slot sent_in_ = slot_at(kLongAgo);
 };
 
 }  // namespace ranpool::server
