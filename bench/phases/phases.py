@@ -22,6 +22,9 @@ from typing import Any
 
 SLOT_US = 500
 BIN_US = 250
+# It shares no factor with the slots' rate, so the samples fall evenly over the period.
+SAMPLE_HZ = 997
+DEAREST = 45
 PHASES = ("sent", "decoded", "copied", "verdict")
 # By the innermost function. The first that matches counts. The scheduler and the clock are nearly all idle
 # polling, and the report's busy time shows how much of them is not.
@@ -137,12 +140,27 @@ def print_the_last(slots: list[list[Attempt]], stalls: list[Line]) -> None:
     print("of the latest 5% of slots:", describe(last[: len(last) // 20 + 1]))
 
 
-def print_cores(profile: Path, epoch_ns: int, slots: list[int]) -> None:
+def print_costs(functions: Counter[str], kinds: dict[str, str], carrier_slots: float) -> None:
+    def costs(counts: Iterable[tuple[str, int]]) -> str:
+        return ", ".join(f"{name} {1e6 * count / SAMPLE_HZ / carrier_slots:.1f}" for name, count in counts)
+
+    by_kind: Counter[str] = Counter()
+    by_name: Counter[str] = Counter()
+    for function, count in functions.items():
+        by_kind[kinds[function]] += count
+        plain = re.sub(r"N_\w+::|\(anonymous namespace\)::|<.*", "", function)
+        by_name["::".join(plain.split("::")[-2:])] += count
+    print("the dearest functions:", costs(by_name.most_common(DEAREST)))
+    print("us a carrier-slot:", costs(by_kind.items()))
+
+
+def print_cores(profile: Path, epoch_ns: int, slots: list[int], carriers: int) -> None:
     period = SLOT_US * math.gcd(*(slot - slots[0] for slot in slots))
     first, last = ((slot + 1) * SLOT_US for slot in (slots[0], slots[-1]))
     script = ["perf", "script", "-i", str(profile), "--comms", "ranpool-server", "-F", "time,ip,sym", "--ns"]
     kinds: dict[str, str] = {}
     bins: dict[int, Counter[str]] = defaultdict(Counter)
+    functions: Counter[str] = Counter()
     for line in subprocess.run(script, capture_output=True, text=True, check=True).stdout.splitlines():
         time, _, function = line.split(maxsplit=2)
         air_us = (int(time.rstrip(":").replace(".", "")) - epoch_ns) // 1000
@@ -150,6 +168,8 @@ def print_cores(profile: Path, epoch_ns: int, slots: list[int]) -> None:
             kinds[function] = next(kind for kind, pattern in WORK.items() if re.search(pattern, function))
         if first <= air_us < last:
             bins[(air_us - first) % period // BIN_US * BIN_US][kinds[function]] += 1
+            functions[function] += 1
+    print_costs(functions, kinds, carriers * (last - first) / SLOT_US)
     print("% of the cores from:", *WORK)
     for label, counts in [*sorted(bins.items()), ("all", sum(bins.values(), Counter[str]()))]:
         print(f"{label}:", *(f"{100 * counts[kind] / counts.total():.0f}" for kind in WORK))
@@ -171,13 +191,13 @@ def print_totals(report: Line) -> None:
 def main(program: str, verb: str, options: list[str]) -> None:
     with tempfile.TemporaryDirectory() as folder:
         run, profile = Path(folder, "run"), Path(folder, "perf.data")
-        # The rate shares no factor with the slots', so the samples fall evenly over the period.
-        perf = ["perf", "record", "-q", "-e", "cpu-clock", "-F", "997", "-k", "monotonic", "-o", str(profile)]
+        perf = ["perf", "record", "-q", "-e", "cpu-clock", f"-F{SAMPLE_HZ}", "-kmonotonic", f"-o{profile}"]
         command = [*(perf if verb == "run" else []), program, verb, *options, "--out", str(run)]
         done = subprocess.run(command, capture_output=True, text=True)
         if done.returncode not in (0, 1):
             sys.exit(done.stderr)
-        print_totals(json.loads((run / "report.json").read_text()))
+        report = json.loads((run / "report.json").read_text())
+        print_totals(report)
         slots, stalls = read_slots(program, run)
         if len(slots) < 2:
             sys.exit("phases.py: fewer than two slots had a verdict")
@@ -186,7 +206,7 @@ def main(program: str, verb: str, options: list[str]) -> None:
         if verb == "run":
             facts = json.loads((run / "run.json").read_text())
             if facts["time_scale"] == 1:
-                print_cores(profile, facts["monotonic_epoch_ns"], sorted(slots))
+                print_cores(profile, facts["monotonic_epoch_ns"], sorted(slots), report["carriers"])
 
 
 if __name__ == "__main__":
