@@ -1,7 +1,7 @@
 # Bounding the loads that a node cannot refuse
 
 One server admits work that others must bear. Both servers receive the downlink unasked, the standby gets all samples, and the upper node gets all blocks. Those loads were forecast from averages, or not at all.
-[T2](bugs/T2-late-in-surges.md), T4, T18 and T907 outlived several rounds of tuning for that reason. All figures here are simulated.
+[T2](bugs/T2-late-in-surges.md), T4, T18 and T907 outlived several rounds of tuning for that reason. All figures here are simulated, and from before the downlink went [to the owner only](downlink-path.md).
 
 ## The downlink
 

@@ -10,6 +10,8 @@ and one lost piece lost its datagram. At an MTU of 1500 such a block has 106 pie
 | Longer datagrams with one XOR piece for each 16 | 92%, computed, and tested on the real `Joiner` | chosen. No node knows of it, and a block arrives in one piece of memory. It adds 7% of bytes at 1500 and 12% at 9000, to long datagrams only |
 | The same with Reed-Solomon | 99.5% with four pieces more, computed | not built: a new library for a rate of loss at which the fronthaul has long failed |
 
+Since then, a submission at an MTU of 4,000 or more travels [in parts](downlink-path.md#parts), without parity.
+
 Parity gives out under heavy loss: at 5%, about one long datagram in four arrives, and at 10% one in a hundred. Blocks then wait on their holders.
 Parity that overtakes its pieces is not kept. Other datagrams pay 4 bytes for each piece, and nothing if they fit a packet.
 A message's size takes eCPRI's three reserved bits, which only the office's datagrams ever set.

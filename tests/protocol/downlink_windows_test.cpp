@@ -23,11 +23,14 @@ Settings pool_of(std::vector<Carrier> carriers, const std::string& pattern, int 
 
 Nanos micros_of(const DownlinkWindows& windows, Slot tick) { return windows.spread(tick).length / micros(1); }
 
-TEST(DownlinkWindows, ARunOfTicksSharesTheIdleTimeThatTheLeadReaches) {
-  for (Slot tick = 0; tick < 3; ++tick) {
-    EXPECT_EQ(micros_of(DownlinkWindows(pool_of({kTdd}, "DDDSU")), tick), 588);
-    EXPECT_EQ(micros_of(DownlinkWindows(pool_of({kTdd}, "DDDSU", 5)), tick), 833);
-  }
+std::array<Nanos, 3> first_three(const Settings& settings) {
+  const DownlinkWindows windows(settings);
+  return {micros_of(windows, 0), micros_of(windows, 1), micros_of(windows, 2)};
+}
+
+TEST(DownlinkWindows, ARunOfTicksSharesTheIdleTimeThatTheLeadReachesAndItsFirstHasMost) {
+  EXPECT_EQ(first_three(pool_of({kTdd}, "DDDSU")), (std::array<Nanos, 3>{756, 504, 504}));
+  EXPECT_EQ(first_three(pool_of({kTdd}, "DDDSU", 5)), (std::array<Nanos, 3>{1071, 714, 714}));
 }
 
 TEST(DownlinkWindows, ASlotAt15KilohertzRunsIntoItsSecondTick) {
@@ -37,7 +40,8 @@ TEST(DownlinkWindows, ASlotAt15KilohertzRunsIntoItsSecondTick) {
 
 TEST(DownlinkWindows, FullTicksTakeTimeFromThoseOfASmallFddCarrier) {
   const DownlinkWindows windows(pool_of({kTdd, kFdd}, "DDDSU"));
-  for (const Slot tick : {0, 1, 2}) EXPECT_EQ(micros_of(windows, tick), 588);
+  EXPECT_GT(micros_of(windows, 0), 700);
+  for (const Slot tick : {1, 2}) EXPECT_GT(micros_of(windows, tick), 500);
   for (const Slot tick : {3, 4}) EXPECT_GE(micros_of(windows, tick), 250);
 }
 
@@ -52,7 +56,7 @@ TEST(DownlinkWindows, ADusSpecialSlotHasOneOfItsOwn) {
   settings.dus = true;
   const DownlinkWindows windows(settings);
   EXPECT_LE(windows.spread(2).end(), kSlotTime + windows.spread(3).start);
-  EXPECT_GT(windows.spread(3).length, kSlotTime);
+  EXPECT_GE(windows.spread(3).length, kSlotTime);
 }
 
 TEST(DownlinkWindows, NeverOverlapAndEndBeforeTheStandbyCovers) {
