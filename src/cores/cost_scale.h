@@ -12,17 +12,22 @@ namespace ranpool::cores {
 struct JobTimes {
   /// A job counts as at most this many times its estimate, and at least the inverse.
   static constexpr double kMostError = 4;
+  /// A block that fails takes up to twice its estimate. This much more is a stall.
+  static constexpr double kShortestStall = micros(200);
 
   double spent = 0;
   double by_table = 0;
+  double stalled = 0;  ///< the part of `spent` in which their cores seem to have stood still
 
   /// One job, which `scale` times its table was expected of. A time far from that is a stalled core or a
   /// wrong clock, and says little about the next job. A job that skipped code blocks can only show that the
   /// machine is slow.
   void add(Nanos job_spent, Nanos job_by_table, double scale, bool is_whole) {
     const double expected = scale * static_cast<double>(job_by_table);
-    spent += std::clamp(static_cast<double>(job_spent), is_whole ? expected / kMostError : expected,
-                        expected * kMostError);
+    const double counted = std::clamp(static_cast<double>(job_spent),
+                                      is_whole ? expected / kMostError : expected, expected * kMostError);
+    spent += counted;
+    if (static_cast<double>(job_spent) > 2 * expected + kShortestStall) stalled += counted - expected;
     by_table += static_cast<double>(job_by_table);
   }
 };

@@ -22,9 +22,8 @@ constexpr double kWakingGrowth = 4;
 constexpr double kMostWaking = 0.31;
 // After a crash, repair and new partners can double what is unbooked, by up to this many cores.
 constexpr double kCrashCores = 0.2;
-// A result beyond this share of its window shows a host that stalls, or estimates that are wrong.
-constexpr double kCloseCall = 0.85;
-// Each slot with one takes the caution this part of the way to its most. It fades over this many slots.
+// Each slot with a close call takes the caution this part of the way to its most. It fades over this many
+// slots.
 constexpr double kCautionStep = 0.2;
 constexpr double kMostCaution = 0.3;
 constexpr double kCautionSlots = 256;
@@ -59,11 +58,12 @@ void Meter::tick(Nanos now, const Measurements& measured, Nanos packets, Nanos r
     const Nanos total = sum.fetch_add(static_cast<Nanos>(own), kRelaxed) + static_cast<Nanos>(own);
     return real(total - std::exchange(seen, total));
   };
+  const bool is_close = close_calls_.is_for_load(measured.latest_result, measured.jobs, scale());
   scale_.add({news(books_.spent, measured.jobs.spent, spent_seen_),
               news(books_.by_table, measured.jobs.by_table, by_table_seen_)});
   scale_.tick();
   caution_ -= caution_ / kCautionSlots;
-  if (news(books_.close_calls, measured.latest_result > kCloseCall ? 1 : 0, close_calls_seen_) > 0)
+  if (news(books_.close_calls, is_close ? 1 : 0, close_calls_seen_) > 0)
     caution_ += (kMostCaution - caution_) * kCautionStep;
 
   // A poll loop that is behind is wanted for longer than it runs. A stall shows in one slot only.

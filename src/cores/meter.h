@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cores/books.h"
-#include "cores/cost_scale.h"
+#include "cores/close_calls.h"
 
 namespace ranpool::cores {
 
@@ -18,8 +18,9 @@ struct Measurements {
 /// Learns how much of the cost tables' work the host's cores, and one shard's core, do in a nanosecond.
 class Meter {
  public:
-  Meter(Books& books, int cores, double usual_scale)
-      : books_(books), cores_(cores), scale_(usual_scale), unbooked_(books.unbooked) {}
+  /// `period` is as in CloseCalls.
+  Meter(Books& books, int cores, double usual_scale, Slot period = 1)
+      : books_(books), cores_(cores), scale_(usual_scale), close_calls_(period), unbooked_(books.unbooked) {}
 
   /// Once a slot, with what was booked for the last: for the shard's core, for its readers, and in all.
   void tick(Nanos now, const Measurements& measured, Nanos packets, Nanos reading, Nanos all);
@@ -50,6 +51,7 @@ class Meter {
   Books& books_;
   int cores_;
   CostScale scale_;
+  CloseCalls close_calls_;
   Nanos spent_seen_ = 0;
   Nanos by_table_seen_ = 0;
   Nanos close_calls_seen_ = 0;

@@ -20,6 +20,32 @@ TEST(Meter, HoldsBackSomeOfTheCoresForAWhileAfterResultsThatWereNearlyLate) {
   EXPECT_NEAR(rate_after(5000, 0.7) / calm, 1, 0.01);
 }
 
+TEST(Meter, AStallNowAndThenHoldsNothingBackButTheSameLatenessInEachPeriodDoes) {
+  constexpr Slot kPeriod = 5;
+  const auto rate_with_two_late_every = [](Slot slots) {
+    Books books(16, 2, 1);
+    Meter meter(books, 4, 1, kPeriod);
+    for (Slot slot = 1; slot < 1000; ++slot)
+      meter.tick(slot_start(slot), {.latest_result = slot % slots < 2 ? 1.1 : 0.5}, 0, 0, 0);
+    return meter.host_rate();
+  };
+  const double calm = rate_with_two_late_every(100'000);
+  EXPECT_EQ(rate_with_two_late_every(4 * kPeriod), calm);
+  EXPECT_LT(rate_with_two_late_every(kPeriod), 0.75 * calm);
+}
+
+TEST(CloseCalls, ALoneOneCountsIfItsJobsRanSlowlyButNotIfOneStoodStill) {
+  const auto counts = [](Nanos each, Nanos last) {
+    JobTimes jobs;
+    for (int job = 0; job < 10; ++job) jobs.add(each, micros(100), 1, true);
+    jobs.add(last, micros(100), 1, true);
+    return CloseCalls(5).is_for_load(0.95, jobs, 1);
+  };
+  EXPECT_TRUE(counts(micros(130), micros(130)));
+  EXPECT_FALSE(counts(micros(100), millis(1)));
+  EXPECT_FALSE(counts(micros(100), micros(100))) << "a core that never began any";
+}
+
 TEST(Meter, NeverHandsOutMoreThanASlowHostCanDoThoughNoJobHasShownItsSpeed) {
   Books books(16, 2, 1);
   Meter meter(books, 4, 1);
