@@ -105,6 +105,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   std::vector<Slot> heard_;                ///< by site
   std::vector<RoundTrips::Group> groups_;  ///< by site
   Slot ticked_ = slot_at(kLongAgo);
+  Slot cores_short_in_ = slot_at(kLongAgo);  ///< when they last refused an uplink block
   Slot listening_since_ = 0;
   bool is_early_ = false;  ///< more plans are due for the uplink slot that is being served
   Nanos offered_ = 0;      ///< by the queue that is being served
