@@ -65,8 +65,17 @@ TEST(FadingCurve, IsCloseToTheReferenceAndHasNoHigherFloor) {
 
 RANPOOL_EVERY_TARGET_SUITE(Tracker);
 
+/// Antennas, whether the radio unit equalises, and layers.
+std::vector<std::tuple<int, bool, int>> receivers() {
+  std::vector<std::tuple<int, bool, int>> all;
+  for (const auto [antennas, layers] : rig::LinkModel::kReceivers) {
+    for (const bool equalises : {false, true}) all.emplace_back(antennas, equalises, layers);
+  }
+  return all;
+}
+
 TEST_P(Tracker, DecodesEveryWidthOfAllocationWithOffsetsAndDoppler) {
-  for (const auto [antennas, combine, layers] : rig::LinkModel::kReceivers) {
+  for (const auto& [antennas, combine, layers] : receivers()) {
     PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine},
                   .propagation = {Model::kTdlC300, 100, -900, 1500}});
     link.layers = layers;
@@ -78,7 +87,7 @@ TEST_P(Tracker, DecodesEveryWidthOfAllocationWithOffsetsAndDoppler) {
 }
 
 TEST_P(Tracker, GainsThreeDecibelsForTwiceTheAntennas) {
-  for (const auto [antennas, combine, layers] : rig::LinkModel::kReceivers) {
+  for (const auto& [antennas, combine, layers] : receivers()) {
     PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine},
                   .propagation = {Model::kFlat, 0, 350, -500}});
     link.layers = layers;

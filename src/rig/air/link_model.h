@@ -15,7 +15,6 @@ class LinkModel {
  public:
   struct Receiver {
     int antennas;
-    bool combine_at_radio;
     int layers;
 
     bool operator==(const Receiver&) const = default;
@@ -33,14 +32,7 @@ class LinkModel {
   };
   /// link_losses.inc has a row for each of these receivers, for each of these channels, for each of these
   /// MCSs. A row has a Loss for each of these PRB counts.
-  static constexpr std::array<Receiver, 8> kReceivers = {{{1, false, 1},
-                                                          {2, false, 1},
-                                                          {4, false, 1},
-                                                          {2, true, 1},
-                                                          {4, true, 1},
-                                                          {2, false, 2},
-                                                          {4, false, 2},
-                                                          {4, false, 4}}};
+  static constexpr std::array<Receiver, 6> kReceivers = {{{1, 1}, {2, 1}, {4, 1}, {2, 2}, {4, 2}, {4, 4}}};
   static constexpr std::array<Channel, 5> kChannels = {{{Propagation::Model::kFlat, 1},
                                                         {Propagation::Model::kTdlA30, 1},
                                                         {Propagation::Model::kTdlB100, 1},
@@ -54,6 +46,8 @@ class LinkModel {
     float sigma_db;
   };
   using Row = std::array<Loss, kPrbs.size()>;
+  /// layer_losses.inc has one for each receiver: the decibels that equalising at the radio adds, by channel.
+  using LayerRow = std::array<float, kChannels.size()>;
 
   LinkModel(const phy::Config& config, const Propagation& propagation, Sender sender = {1, 1});
   /// For transmissions with the antennas, layers and spacing of this one.
@@ -87,6 +81,7 @@ class LinkModel {
   /// Fades go by hertz, so a block at 15 kHz counts half its PRBs in rows for 30 kHz.
   bool halves_prbs_ = false;
   bool fades_ = false;
+  float layers_loss_db_ = 0;
   /// What the receiver cannot follow through the slot, as a share of the signal's power.
   double doppler_noise_ = 0;
   /// A user keeps its fade for this long.
