@@ -85,7 +85,6 @@ class Uplink {
   bool receive(OpenSlot& open, std::uint8_t symbols);
   void start_early(OpenSlot& open);
   void start_stream(OpenSlot& open);
-  static void put_widest_first(OpenSlot& open);
   /// These do what is due, and return when there is more to do.
   Nanos foresee(OpenSlot& open);
   Nanos capture(OpenSlot& open);
