@@ -59,6 +59,7 @@ void pool_keys(D& s, const Key& key) {
   key("decoder.spread", pool.phy.spread, Number{0, 3});
   key("fronthaul.gbps", pool.link_gbps, kGbps);
   key("fronthaul.site_gbps", pool.site_gbps, kGbps);
+  key("fronthaul.buffer_kb", pool.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
   key("fronthaul.distance_km", pool.fibre_delay, Number{0, 2000, kKilometres});
   key("fronthaul.mtu", pool.mtu, Whole{1280, 65'000});
   key("fronthaul.transport", s.transport, Choice{"udp", "dpdk"});

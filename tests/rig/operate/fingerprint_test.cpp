@@ -61,6 +61,7 @@ std::map<std::string, Change> changes() {
       {"decoder.spread", {"0.1", "a server's own decoder"}},
       {"fronthaul.gbps", {"50"}},
       {"fronthaul.site_gbps", {"10"}},
+      {"fronthaul.buffer_kb", {"4096", "a server hurries only its own sites, within their shares"}},
       {"fronthaul.distance_km", {"10"}},
       {"fronthaul.mtu", {"1500"}},
       {"fronthaul.transport", {"dpdk", "no datagram passes between the two"}},
