@@ -217,7 +217,9 @@ struct Options {
 struct Budget {
   bool in_service = false;  ///< the site has joined the pool. Until then every PDU fails
   int pdus = 0;
-  int antenna_prbs = 0;   ///< each PDU takes its PRBs times its cell's antennas
+  /// Each PDU takes its PRBs times its cell's antennas. With `radio.combining: radio`, each of its layers
+  /// does.
+  int antenna_prbs = 0;
   bool is_short = false;  ///< the pool has lately refused the site for want of room
 };
 

@@ -105,7 +105,7 @@ void add_receive_command(CLI::App& codec, ExitStatus& status) {
   number("--max-iterations", arguments->config.max_iterations, 1, 1000, "For each code block")
       ->capture_default_str();
   command.add_flag("--combine-at-radio", arguments->config.combine_at_radio,
-                   "Combine antennas before compressing");
+                   "Equalise first, as a site does with radio.combining: radio");
   add_vector_option(command);
   command
       .add_option("IN", arguments->in,

@@ -41,7 +41,9 @@ struct PuschPdu {
 /// What the pool is likely to grant of a site's next UL_TTI.request, over all of its carriers.
 struct Credit {
   int pdus = 0;
-  int antenna_prbs = 0;  ///< each PDU takes its PRBs times its carrier's receive antennas
+  /// Each PDU takes its PRBs times its carrier's receive antennas. With `radio.combining: radio`, each of its
+  /// layers takes that much.
+  int antenna_prbs = 0;
   /// The pool has lately refused the site for want of room. Otherwise `antenna_prbs` is all of its carriers.
   bool is_short = false;
   bool is_serving = true;  ///< false while the site joins the pool, drains or stops

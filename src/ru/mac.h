@@ -9,6 +9,12 @@
 
 namespace ranpool::ru {
 
+/// As fapi::Credit counts. Equalised layers are sent one by one, and one takes what its antennas would, so a
+/// MAC that knows nothing of them is held back no more than without.
+constexpr int credit_per_prb(int antennas, int layers, phy::SampleForm form) {
+  return antennas * (form == phy::SampleForm::kLayers ? layers : 1);
+}
+
 /// One entry of a slot's plan, as in FAPI's UL_TTI.request.
 struct PlannedBlock {
   /// It keeps the rules of protocol/pusch_wire.h. A block keeps its size, base graph and LBRM for life.
@@ -18,7 +24,9 @@ struct PlannedBlock {
   /// How many of this block's attempts have been refused or missed so far, up to 255.
   std::uint8_t waited = 0;
 
-  int antenna_prbs() const { return pusch.pdu.rb_size * pusch.antennas; }
+  int antenna_prbs() const {
+    return pusch.pdu.rb_size * credit_per_prb(pusch.antennas, pusch.pdu.nr_of_layers, pusch.form);
+  }
 };
 
 struct Outcome {

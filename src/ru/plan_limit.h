@@ -40,8 +40,9 @@ class PlanLimit {
     all_prbs_ = 0;
     for (int index = 0; index < settings.carriers_per_site; ++index) {
       const protocol::Carrier& carrier = settings.carrier(site, index);
-      all_prbs_ += carrier.prbs * carrier.antennas;
-      least_prbs_ = std::max(least_prbs_, kLeastPrbs * carrier.antennas);
+      const int weight = credit_per_prb(carrier.antennas, carrier.ul_layers, settings.phy.form());
+      all_prbs_ += carrier.prbs * weight;
+      least_prbs_ = std::max(least_prbs_, kLeastPrbs * weight);
     }
   }
 

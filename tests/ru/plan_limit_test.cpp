@@ -25,6 +25,19 @@ TEST(PlanLimit, TheCreditFallsToALittleOverTheGrantsAndComesBackWhenRefusalsEnd)
   EXPECT_FALSE(limit.credit().is_short);
 }
 
+TEST(PlanLimit, TheCreditCountsEachLayerThatIsSent) {
+  for (const bool equalises : {false, true}) {
+    const protocol::Settings settings{.ul_layers = 2, .phy = {.antennas = 4, .combine_at_radio = equalises}};
+    const auto load_of = [&](int layers) {
+      return PlannedBlock{.pusch = phy::make_pusch(settings.phy.carrier(), 0, 0, {0, 273, 9, 0, layers})}
+          .antenna_prbs();
+    };
+    EXPECT_EQ(load_of(1), 273 * 4);
+    EXPECT_EQ(load_of(2), (equalises ? 2 : 1) * load_of(1));
+    EXPECT_EQ(PlanLimit(settings, 0).credit().antenna_prbs, settings.carriers_per_site * load_of(2));
+  }
+}
+
 TEST(PlanLimit, AFewWideRefusalsHoldNoSmallBlockBack) {
   PlanLimit limit({.sites = 4, .servers = 2, .phy = {}}, 0);
   const int all = limit.credit().antenna_prbs;

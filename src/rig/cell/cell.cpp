@@ -120,7 +120,7 @@ void Cell::share_out_credit() {
     if (!waiting.empty() && (oldest_ == nullptr || waiting.front()->born < oldest_->born))
       oldest_ = waiting.front();
     for (const Harq::Block* block : waiting) {
-      const int load = block->prbs * settings.carrier(first_carrier_ + carrier).antennas;
+      const int load = block->prbs * credit_per_prb(first_carrier_ + carrier, block->layers());
       if (load > left_for_new_.antenna_prbs) continue;
       left_for_new_.antenna_prbs -= load;
       if (--left_for_new_.pdus <= 0) break;
@@ -151,7 +151,6 @@ void Cell::begin(Slot slot) {
 void Cell::plan_carrier(int carrier, int carriers_left) {
   carrier_ = first_carrier_ + carrier;
   next_prb_ = 0;
-  antennas_ = scenario_.settings.carrier(carrier_).antennas;
   most_blocks_ = plan_.size() + (protocol::Settings::kMaxBlocksPerPlan - plan_.size()) / carriers_left;
 
   plan_retransmissions(carrier);
@@ -182,11 +181,11 @@ void Cell::plan_retransmissions(int carrier) {
     } else if (served(block.user) || block.prbs > prbs - next_prb_) {
       *kept++ = &block;
     } else if (credit_.is_short && &block != oldest_ &&
-               (left_.pdus <= 0 || block.prbs * antennas_ > left_.antenna_prbs)) {
+               (left_.pdus <= 0 || load_of(block) > left_.antenna_prbs)) {
       held_in_[block.user - first_user_] = slot_;
       *kept++ = &block;
     } else {
-      if (block.prbs * antennas_ <= left_.antenna_prbs) left_.antenna_prbs -= block.prbs * antennas_;
+      if (load_of(block) <= left_.antenna_prbs) left_.antenna_prbs -= load_of(block);
       --left_.pdus;
       harq_.resend(block, slot_, block.waited == 0 && held_in_[block.user - first_user_] > block.slot);
       add_to_plan(block);
@@ -212,12 +211,13 @@ int Cell::free_prbs() const {
   if (plan_.size() >= most_blocks_ || !harq_.has_room()) return 0;
   const int free = scenario_.settings.prbs_of(carrier_) - next_prb_;
   if (!credit_.is_short || (is_uncut_ && plan_.empty() && oldest_ == nullptr)) return free;
-  return left_for_new_.pdus > 0 ? std::clamp(left_for_new_.antenna_prbs / antennas_, 0, free) : 0;
+  const int each = credit_per_prb(carrier_, scenario_.settings.carrier(carrier_).ul_layers);
+  return left_for_new_.pdus > 0 ? std::clamp(left_for_new_.antenna_prbs / each, 0, free) : 0;
 }
 
 void Cell::start(const NewBlock& block, bool held_back) {
   for (fapi::Credit* left : {&left_, &left_for_new_}) {
-    left->antenna_prbs -= block.prbs * antennas_;
+    left->antenna_prbs -= block.prbs * credit_per_prb(carrier_, block.layers);
     --left->pdus;
   }
   add_to_plan(harq_.start(block, slot_, held_back));

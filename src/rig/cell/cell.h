@@ -76,6 +76,13 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   void begin(Slot slot);
   void leave_if_spent(UserId user);
   void share_out_credit();
+  int credit_per_prb(CarrierId carrier, int layers) const {
+    return ru::credit_per_prb(scenario_.settings.carrier(carrier).antennas, layers,
+                              scenario_.settings.phy.form());
+  }
+  int load_of(const Harq::Block& block) const {
+    return block.prbs * credit_per_prb(carrier_, block.layers());
+  }
   void plan_carrier(int carrier, int carriers_left);
   void plan_retransmissions(int carrier);
   void plan_upload();
@@ -122,7 +129,6 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   Slot slot_ = 0;
   CarrierId carrier_ = 0;
   int next_prb_ = 0;
-  int antennas_ = 1;
   std::size_t most_blocks_ = 0;
 };
 

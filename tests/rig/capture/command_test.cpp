@@ -59,6 +59,13 @@ TEST_F(PcapOption, EachSendersSequenceNumbersRunOnThroughACrash) {
   EXPECT_GT(last.size(), 12);
 }
 
+TEST_F(PcapOption, EqualisedLayersAreNotTakenForSamples) {
+  ASSERT_EQ(play("simulate", "--pcap --set radio.combining=radio --set carrier.antennas=2"), 0) << said();
+  EXPECT_EQ(tshark.rows("ecpri.type == 0").size(), 0);
+  EXPECT_GT(tshark.rows("ecpri.type == 164").size(), 0);
+  EXPECT_GT(tshark.rows("ecpri.type == 2").size(), 0);
+}
+
 TEST_F(PcapOption, ALiveRunIsCapturedAtTheSwitch) {
   // Whether a busy machine kept its slots on time is not the question here.
   ASSERT_THAT(play("run", "--pcap --set time_scale=100"), testing::AnyOf(0, 1)) << said();
