@@ -12,8 +12,11 @@ constexpr int kCollapse = 25;  // MADV_COLLAPSE, which glibc 2.36 lacks
 }  // namespace
 
 void populate(MutableBytes memory) {
-  madvise(memory.data(), memory.size(), MADV_POPULATE_WRITE);
-  madvise(memory.data(), memory.size(), kCollapse);
+  // It fills holes much faster than faults do, but fails where a huge page would be all hole.
+  if (madvise(memory.data(), memory.size(), kCollapse) != 0) {
+    madvise(memory.data(), memory.size(), MADV_POPULATE_WRITE);
+    madvise(memory.data(), memory.size(), kCollapse);
+  }
   // Collapsing unmaps.
   madvise(memory.data(), memory.size(), MADV_POPULATE_WRITE);
 }
