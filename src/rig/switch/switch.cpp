@@ -49,13 +49,18 @@ Switch::Switch(Fabric& fabric, const std::vector<Port>& ports, std::vector<int> 
     : cpus_(std::move(cpus)) {
   // A queue keeps to one thread, so that what it sends is not reordered.
   std::vector<std::vector<std::size_t>> queues(ports.size());
+  std::array<std::vector<std::size_t>, 2> threads;
+  for (std::size_t index = 0; index < ports.size(); ++index)
+    threads[ports[index].uplink ? 1 : 0].push_back(index);
   std::array<std::size_t, 2> turns{};
   for (std::size_t queue = 0; fabric.wire != nullptr && queue < fabric.wire->queues().size(); ++queue) {
     locks_.emplace_back();
-    const bool uplink = fabric.wire->queues()[queue].node.kind() == NodeKind::kSite;
-    std::size_t& turn = turns[uplink ? 1 : 0];
-    while (ports[turn % ports.size()].uplink != uplink) ++turn;
-    queues[turn++ % ports.size()].push_back(queue);
+    const NodeId node = fabric.wire->queues()[queue].node;
+    const int way = node.kind() == NodeKind::kSite ? 1 : 0;
+    // Each server starts at another thread, since a few large sites may all be on the first shard.
+    if (node.kind() == NodeKind::kServer && queue == fabric.wire->queue_of(node, 0))
+      turns[way] = node.index();
+    queues[threads[way][turns[way]++ % threads[way].size()]].push_back(queue);
   }
   for (std::size_t index = 0; index < ports.size(); ++index) {
     std::optional<WireSide> wire;
