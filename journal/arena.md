@@ -13,6 +13,8 @@ Each class keeps up to a sixty-fourth of the arena, or 4 MB (64 kB for blocks ab
 block joins its free neighbours. Callers give the size back, so blocks need no header: one bit a grain marks the ends of free runs. An allocation
 that would fail first empties the lists, which is the only step that is not constant in time.
 
+Held blocks have since got [a small log](rounds-and-blocks.md#the-log) in front of it.
+
 The test fills 16 MB with each of seven sizes in turn, and keeps three blocks of each. Every size gets at least 90% of the arena.
 
 It is not free. Allocating and freeing a run of buffers of mixed sizes, best of five on one core of a busy virtual machine, twice each:

@@ -105,6 +105,8 @@ the reserve for a crash of one server in three, or the busiest sites' shards.
 
 ## The exact rules in 0.7.0
 
+[Later changes](rounds-and-blocks.md) took away the rounds of idle slots, and shortened those of a late one.
+
 All of a server's cores run `node/scheduler`.
 
 - A **shard** (`server/shard`) has some of the sites, the same on every server, and its own queue, memory and held blocks. It talks only to the same shard of other servers.

@@ -33,29 +33,16 @@ class LateOwner : public SmallPool {
   const Nanos last_result = slot_start(kSlot) + timing.last_result;
 };
 
-TEST_F(LateOwner, IsNotRepeatedWhileItsResultsKeepComing) {
-  play({micros(-20), micros(50), micros(120)});
+TEST_F(LateOwner, IsNotRepeatedIfItsResultsComeBeforeTheHedge) {
+  play({micros(-400), micros(-50), micros(-1)});
   EXPECT_EQ(hedged_by(last_result), 0);
 }
 
-TEST_F(LateOwner, IsCoveredAtTheTimeOfTheHedgeIfTheyStoppedBefore) {
+TEST_F(LateOwner, IsCoveredAtTheTimeOfTheHedgeForWhatHasNoResult) {
   play({micros(-400), {}, {}});
   EXPECT_EQ(hedged_by(hedge - 1), 0);
   EXPECT_EQ(hedged_by(hedge), 2);
   EXPECT_EQ(end_of(kSlot, 2), history::End::kAcked);
-}
-
-TEST_F(LateOwner, IsCoveredSoonAfterTheyStop) {
-  play({micros(-20), micros(20), {}});
-  EXPECT_EQ(hedged_by(hedge + micros(50)), 0);
-  EXPECT_EQ(hedged_by(hedge + micros(250)), 1);
-  EXPECT_EQ(end_of(kSlot, 2), history::End::kAcked);
-}
-
-TEST_F(LateOwner, IsCoveredInTimeHoweverSteadilyTheyCome) {
-  play({micros(-20), micros(60), micros(140), micros(220), micros(300), {}});
-  EXPECT_GE(hedged_by(last_result - micros(150)), 1);
-  EXPECT_EQ(end_of(kSlot, 5), history::End::kAcked);
 }
 
 }  // namespace

@@ -5,14 +5,6 @@ namespace {
 
 // Four blocks in five cost less than this, and together a quarter of the time.
 constexpr Nanos kCheapBlock = micros(10);
-// Work may take this much longer than the measured scale says.
-constexpr double kLeeway = 1.5;
-// For the round that starts a hedge, and the one that has its result.
-constexpr Nanos kHedgeRounds = micros(150);
-
-bool can_start(const Attempt& attempt) {
-  return !attempt.started && !attempt.resolved && attempt.samples.whole();
-}
 
 }  // namespace
 
@@ -27,38 +19,12 @@ bool Hedges::is_covering(const UplinkSlot& slot) const {
 
 void Hedges::cover(UplinkSlot& slot, Nanos& room, Nanos dearest) {
   for (Attempt& attempt : slot.attempts) {
-    if (!can_start(attempt)) continue;
+    if (attempt.started || attempt.resolved || !attempt.samples.whole()) continue;
     const Nanos cost = attempt.work.jobs;
     if (cost > std::min(room, dearest)) continue;
     room -= cost;
     decoder_.start(slot, attempt);
   }
-}
-
-// A partner that is working through a full slot would finish what this server repeated. So each of its
-// results gives it time for its next, which is its cheapest, for as long as this shard could still do all the
-// rest.
-std::optional<Nanos> Hedges::patience(Slot number) {
-  Nanos left = 0;
-  Nanos serial = 0;
-  Nanos cheapest = kNever;
-  slots_.for_each_in(number, [&](const UplinkSlot& slot) {
-    for (const Attempt& attempt : slot.attempts) {
-      if (!attempt.is_outstanding) continue;
-      left += attempt.work.jobs;
-      if (!can_start(attempt)) continue;
-      serial = std::max(serial, attempt.serial);
-      cheapest = std::min(cheapest, attempt.work.jobs);
-    }
-  });
-  if (cheapest == kNever) return std::nullopt;
-  const protocol::Context& context = parts_.context;
-  const auto at_most = [scale = kLeeway * parts_.admission.policy().scale()](Nanos by_table) {
-    return static_cast<Nanos>(scale * static_cast<double>(by_table));
-  };
-  const Nanos alone = std::max(left * context.settings.shards / context.settings.cores_per_server, serial);
-  return std::min(outstanding_.heard(number) + context.timing.heartbeat + at_most(cheapest),
-                  slot_start(number) + context.timing.last_result - kHedgeRounds - at_most(alone));
 }
 
 // The partner is alive but late. If the whole pool is, repeating its work would make this server late too,
@@ -106,12 +72,8 @@ Nanos Hedges::on_time() {
   for (Slot number = std::max(hedged_, slot_at(now - timing.last_result)) + 1; number <= slot_at(now);
        ++number) {
     if (outstanding_.in(number) == 0) continue;
-    if (const Nanos due = std::max(slot_start(number) + timing.hedge, waits_until_); now < due) return due;
-    if (const std::optional<Nanos> until = patience(number)) {
-      // The next round might be well past that.
-      if (now + node::Scheduler::kShortestInterval < *until) return waits_until_ = *until;
-      hedge(number);
-    }
+    if (const Nanos due = slot_start(number) + timing.hedge; now < due) return due;
+    hedge(number);
     hedged_ = number;
   }
   return kNever;

@@ -5,7 +5,7 @@
 namespace ranpool::server {
 
 /// Decides when this server decodes what its partner granted: at once if the partner is silent, and otherwise
-/// once its results have stopped coming or would come too late.
+/// at the time of the hedge.
 class Hedges {
  public:
   /// The arguments outlive it.
@@ -19,8 +19,6 @@ class Hedges {
  private:
   /// Starts what has no result yet, while the cost stays within `room`.
   void cover(UplinkSlot& slot, Nanos& room, Nanos dearest = kNever);
-  /// Until when the slot is left to the partners. Empty if there is nothing to start.
-  std::optional<Nanos> patience(Slot number);
   void hedge(Slot number);
   void withdraw(UplinkSlot& slot);
 
@@ -29,7 +27,6 @@ class Hedges {
   const Outstanding& outstanding_;
   Decoder& decoder_;
   Slot hedged_ = slot_at(kLongAgo);  ///< each slot is hedged once, in order
-  Nanos waits_until_ = kLongAgo;     ///< the next one's patience
 };
 
 }  // namespace ranpool::server

@@ -11,23 +11,14 @@ class Outstanding {
   explicit Outstanding(Slot open_slots) : slots_(open_slots) {}
 
   void add(Slot slot, int count) {
-    slots_[slot].count += count;
+    slots_[slot] += count;
     all_ += count;
   }
   int all() const { return all_; }
-  int in(Slot slot) const { return slots_[slot].count; }
-
-  void note_partners_result(Slot slot, Nanos now) { slots_[slot].heard = now; }
-  /// When a partner last gave a result for the slot, or else some time before the slot began.
-  Nanos heard(Slot slot) const { return slots_[slot].heard; }
+  int in(Slot slot) const { return slots_[slot]; }
 
  private:
-  struct OfSlot {
-    int count = 0;
-    Nanos heard = kLongAgo;
-  };
-
-  SlotRing<OfSlot> slots_;
+  SlotRing<int> slots_;
   int all_ = 0;
 };
 
