@@ -23,6 +23,7 @@ Figures are from a Xeon with AVX-512 (Emerald Rapids) that was loaded with build
 | Parts as parcels, and timers only for slots that a standby may have to cover | In a duel with almost no uplink, 0.98 outside jobs and 1.03 in all. The duel is handed whole datagrams, so it never paid for joining, and shows only the new costs |
 | A light slot leaves at once | In that duel, 0.93 outside jobs and 0.95 in all. Other changes landed between the two builds |
 | The last two, live at 4 carriers a core | Copying and keyed checks fell from 7.6 us a carrier-slot to 6.7 by `perf`, in one run each, though the second admitted more uplink. Heads of datagrams rose by about 0.5. The whole server cost 61.5 and 58.5 us before, and 59.8 and 61.6 after, which resolves nothing |
+| Looking at the timers only after a slot or a peer has changed | Live, `Downlink::on_time` fell from 0.6 us to under 0.25, in one profile each |
 
 **The aim of half the cost was missed.** What was gained is mostly *when* the work is done: a submission costs the window only its heads, and the last slot of a run has left before the samples come.
 
@@ -35,6 +36,9 @@ Figures are from a Xeon with AVX-512 (Emerald Rapids) that was loaded with build
 | heads, admission and timers | 1.7 | 0.3 |
 
 The uplink shares those functions, so the split is an estimate from one profile. The third and fourth rows wait for lines that another core or the switch last had.
+
+Peak cells could not be judged live on this host. With one cell to a site, half of the downlink was refused before these changes and after them, since the link's governor cut its rate a hundred times in 1.5 s. Release 0.7.1 had no cut. The cause was not traced.
+Copying and keyed checks took a quarter less there.
 
 ## Parts
 
@@ -60,7 +64,8 @@ Blank carrier-slots in 12 simulated runs of 45 ms, each with one kill. The last 
 | peak cells | 199 | 217 | 232 | 149 |
 | busy hour, 48 carriers on cores 2.5 times as slow | 89 | 100 | 97 | 71 |
 
-So asking did cost slots. Sending at once more than wins them back, since a crash finds fewer slots unsent. **A link that is over a quarter full was not compared**, and probably still has the prototype's loss.
+So asking did cost slots. Sending at once more than wins them back, since a crash finds fewer slots unsent.
+With the link of those 160 carriers cut until it is a third full, so that slots are paced, 12 kills blanked 91 slots in 0.7.1 and 34 at a later commit. Other changes to the takeover lie between.
 
 `SubmissionLimit` charged both servers. Now a site brings its part to both and pays where its bytes go. A server's bound is as before, so an owner may have twice as much, and a standby gets only what its own bound has left.
 
@@ -80,6 +85,6 @@ A host that has had another site's slot since its report, and a link that has sh
 | Hand in a run's first slot 500 us later | It would take the heads out of the window too, and leave the heaviest slot 875 us for everything |
 | Send only heads, and let the owner ask for what it admits | No time would have to be kept for a surge. It adds a round trip to an upper node, at the time when that delivers the uplink |
 | No submissions and no dealing in ticks without downlink | About 0.1 us (est), and a DU has downlink in special slots |
-| Remove the [readers](readers.md) | They still join and check what comes in small packets |
+| Remove the [readers](readers.md) | They serve the uplink of a large site too, and were not played without |
 
 The time that admission keeps for receiving a surge is still an eighth of the cores in each tick that has submissions.

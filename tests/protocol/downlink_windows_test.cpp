@@ -12,10 +12,10 @@ constexpr Carrier kSlowTdd{.prbs = 106, .scs_khz = 15, .duplex = Duplex::kTdd};
 constexpr Carrier kFdd{.prbs = 51};
 constexpr Carrier kSlowFdd{.prbs = 106, .scs_khz = 15};
 
-Settings pool_of(std::vector<Carrier> carriers, const std::string& pattern, int lead = 3) {
+Settings pool_of(const std::vector<Carrier>& carriers, const std::string& pattern, int lead = 3) {
   return {.sites = 1,
           .carriers_per_site = static_cast<int>(carriers.size()),
-          .each_carrier = std::move(carriers),
+          .each_carrier = carriers,
           .tdd_pattern = pattern,
           .downlink_lead_slots = lead,
           .phy = {}};

@@ -214,7 +214,8 @@ TEST_P(Submissions, AreReadOnlyIfEachPartPassesItsKeyedCheck) {
   };
   const Bytes block = stage.application.downlink(0, kAired).front().bytes;
   const fake::Block intact = read(-1);
-  EXPECT_FALSE(std::ranges::search(intact, block).empty());
+  ASSERT_GT(intact.size(), block.size());
+  EXPECT_TRUE(std::ranges::equal(Bytes(intact).last(block.size()), block));
   for (int part = 0; part < stage.sent<SubmissionPart>().front().count; ++part)
     EXPECT_TRUE(read(part).empty());
 }
