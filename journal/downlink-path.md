@@ -37,7 +37,7 @@ Figures are from a Xeon with AVX-512 (Emerald Rapids) that was loaded with build
 
 The uplink shares those functions, so the split is an estimate from one profile. The third and fourth rows wait for lines that another core or the switch last had.
 
-Peak cells could not be judged live on this host. With one cell to a site, half of the downlink was refused before these changes and after them, since the link's governor cut its rate a hundred times in 1.5 s. Release 0.7.1 had no cut. The cause was not traced.
+Peak cells could not be judged live on this host. With one cell to a site, half of the downlink was refused before these changes and after them, since the link's governor cut its rate a hundred times in 1.5 s. Release 0.7.1 had no cut. The rig's switch, which now copies every frame, was short of CPUs and looked like a queue.
 Copying and keyed checks took a quarter less there.
 
 ## Parts

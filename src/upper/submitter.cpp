@@ -42,7 +42,7 @@ void Submitter::grow() {
 void Submitter::submit(const SubmissionPart& head, Bytes blocks) {
   Buffer copy = context_.arena.copy_of(blocks);
   if (!copy) return context_.count(node::Counter::out_of_memory);
-  add(head.of.pair.owner, kept_[head.of.slot].emplace_back(head, std::move(copy)));
+  add(head.of.pair.owner, kept_[head.of.slot].emplace_back(Kept{head, std::move(copy)}));
 }
 
 void Submitter::answer(const protocol::Resubmit& asked, NodeId server, SubmissionLimit& limit) {

@@ -24,7 +24,7 @@ Pacer::Pacer(const Parts& parts, const protocol::DownlinkWindows& windows)
 }
 
 void Pacer::add(EncodedSlot encoded) {
-  Stream& stream = streams_.emplace_back(std::move(encoded));
+  Stream& stream = streams_.emplace_back(Stream{std::move(encoded)});
   for (const MutableBytes train : stream.encoded.trains) stream.bytes += train.size();
   const protocol::Timing& timing = parts_.context.timing;
   const Slot slot = stream.encoded.slot;
