@@ -72,6 +72,28 @@ interface itself, and most datagrams are small.
 That the warm benchmark would predict the cost of subkeys. It gives about 4 ns a datagram, and live it is about 30. In a profile the look-up is a quarter
 of the rise, and most of the rest is inside GMAC, probably because more keys are each used less often and fall out of the cache.
 
+## One pass that checks and gathers
+
+Since [parcels](parcels.md), the decoding job checks samples while it copies them, and fetches the next run meanwhile. No library has such a pass, so our own code now serves AVX-512 too. In the prototype's duel on Zen 5, that pass and an inline cover made the server cost 0.976.
+
+The prototype had the algorithm twice, and only the wider copy had the pass. It is now written once, in `wide_gmac-inl.h`, and each width gives only its vector's operations. Those are not Highway's, since its AVX2 target does not include VPCLMULQDQ and would multiply one block at a time.
+A test holds every variant to OpenSSL's tag and to a plain copy, at 6,000 lengths and alignments.
+
+Median nanoseconds to check and copy, by turns in one process on a loaded Emerald Rapids:
+
+| | 8,800 bytes, from memory | from the cache | 1,400 bytes, from memory | from the cache |
+| --- | --- | --- | --- | --- |
+| 256 bits, and then a copy | 1,872 | 1,139 | 685 | 380 |
+| **256 bits, one pass** | 1,596 | 908 | 701 | 403 |
+| the same, fetching 4 kB ahead and not 2 | 1,571 | 919 | 727 | 400 |
+| **512 bits, one pass** | 1,406 | 688 | 582 | 290 |
+| the same, fetching into the second cache | 1,439 | 699 | 633 | 297 |
+| the same, 8 kB ahead | 1,453 | 713 | 643 | 291 |
+
+A wrong guess was that fetching into the second cache would keep more lines in flight.
+
+The nonce and the bare tag were each stored in narrow parts and loaded whole. Such a load waits until all earlier stores are done, and those are the copy's. Loading them as they were stored took `Aes::encrypt` from 0.54 us a busy carrier-slot to 0.07, and the whole check from 7.0 to 6.6, in one live profile of each.
+
 ## Clones
 
 A clone of a running process [repeats its nonces](bugs/S1306-clone-reuses-nonces.md).

@@ -58,6 +58,52 @@ simulated scenario has a deadline of 3 ms and the live one 6 ms.
 
 The history first dated a takeover by the start of its turn, which would have hidden the time spent queueing. It is now dated when the turn's last block has been queued.
 
+## Where the 300 us go
+
+Live, about four takeovers in ten took longer. The prototype's medians on Zen 5 were 336 to 346 us on memif, and 266 on the rig's card. A trial build wrote down each step of a takeover on DPDK.
+
+| step | us | |
+| --- | --- | --- |
+| from the dead server's last datagram until it counts as heard | 14 to 98 | Its way takes about 12. The rest is the wait for a poll, since DPDK has no time stamps |
+| the silence | 200 | |
+| until a core takes the heartbeats' round | 2 to 15, and a few up to 60 | |
+| until each shard's round | 3 to 30 | |
+| making the jobs | 2 to 35, and a few up to 70 | One shard has most of them |
+| a burst of datagrams and the finished jobs, which came first | not traced | |
+
+**A silence now counts from when the last datagram came.** Each poll bounds an arrival from both sides, and the sender's clock says when it left. So the least delay between the two clocks can be learnt, whatever their offset. On UDP and in the simulator arrivals are dated already, and nothing changes.
+
+That alone took away some of the patience, and wrong suspicions rose. In a traced run most came in groups, when a thread of the rig's switch stalled and all peers fell silent together. So the earlier date counts only if some other peer has been heard since, or there is no other.
+One run of 10 s with no crash changed its rule every 10 ms:
+
+| rule | suspicions | milliseconds with any |
+| --- | --- | --- |
+| from the poll, as before | 76 | 30 |
+| from the arrival | 122 | 45 |
+| **from the arrival, if another peer has been heard since** | 73 | 34 |
+| the same, 20 us later | 101 | 37 |
+
+The last row should have been lower than the third, so the noise is about as large as the differences. In whole runs by turns the new rule had more suspicions, below, but those builds differed in other changes too.
+
+**A shard now covers before it does anything else.** The round after news of a peer reads no datagram and takes back no job, and another round follows at once. The simulator still reads for 10 us first.
+
+These are all the runs, at true time on a shared Emerald Rapids. The pool had 4 servers of 2 cores and 16 carriers with the traffic of `crashes.yaml`, which is more than it carries there: it refused 48 to 62% of PRBs. Kills were 0.5 s apart, and 0.55 in the last run. A restart took about as long, so the last victim was often not yet back.
+
+| build | within 300 us | median | worst | suspicions a second | soft buffers kept |
+| --- | --- | --- | --- | --- | --- |
+| before | 6 of 10 | 290 | 440 | 46 | 58 of 58 |
+| before | 15 of 25 | 286 | 376 | 20 | 99 of 99 |
+| before | 18 of 25 | 265 | 405 | 18 | 133 of 133 |
+| from the arrival, and 20 us more | 23 of 25 | 256 | 343 | 25 | 159 of 161 |
+| from the arrival, and 10 us more; by turns with the second row | 25 of 25 | 241 | 289 | 31 | 137 of 137 |
+| and only if another peer has been heard; by turns with the third row | 24 of 25 | 243 | 305 | 28 | 110 of 110 |
+| the same, with later changes elsewhere | 41 of 50 | 264 | 380 | 24 | 396 of 396 |
+| and the shard covers first | 23 of 25 | 246 | 366 | 21 | 197 of 205 |
+| **the same** | 46 of 50 | 239 | 402 | 29 | 250 of 253 |
+
+**The aim of 48 in 50 was missed.** In the two slow takeovers that were traced after the last change, the suspicion itself came 60 and 76 us after the silence was over. The second probably waited to hear another peer. One kill in the third row and one in the sixth queued nothing, and count as within.
+Where lost soft buffers were traced, the server that lacked them had been the last victim and had only just returned. In this overloaded pool 5 to 9% of the code blocks in flight were not on time.
+
 ## The exact rules in 0.7.0
 
 | Event | After | What happens |

@@ -40,7 +40,7 @@ give its frames back. A sender just overwrites them about 20 MB later. A receive
 
 **Wrong guess.** Between two processes with the payload unread, memif had measured 0.1 to 0.5 us a frame, which suggested 0.5 us a carrier-slot. In
 a run the driver took 2.8 to 3.5: it copies every frame, the standby's too, and every line comes from another core or from memory. A NIC would do that by DMA.
-memif's zero-copy mode would move the copy to the switch, as a NIC's, but needs the server to be the client. It was not built.
+memif's zero-copy mode would move the copy to the switch, as a NIC's, but needs the server to be the client. It [has since taken this design's place](zero-copy.md).
 
 | tried on the wire | memif in the servers | copying in the sites | |
 | --- | --- | --- | --- |

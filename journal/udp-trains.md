@@ -82,3 +82,36 @@ By `perf` at true time, the servers spend about 27 us a carrier-slot in `sendmms
 | Fewer heartbeats | Takeover would be slower |
 | Pacing the downlink by trains, and a standby that leaves samples in a socket of their own | These are the largest in sight. Both change the protocol's timing |
 | AF_XDP | Not tried. It needs privilege, and on loopback it copies and uses socket buffers too |
+
+## A third look
+
+The aim was 0.7 of 0.7.1's cost on real packets. **It was missed, and the transport was left as it is.** These are three seeds by turns at two carriers a core on 4 servers of 2 cores, at true time on a shared Emerald Rapids. The new build has the changes to the PHY and the protocol that were made at the same time. Neither kept promise 5.
+
+| | us a carrier-slot | Mbit/s up | PRBs refused, % |
+| --- | --- | --- | --- |
+| 0.7.1 | 118.3, 116.5, 117.8 | 157, 182, 138 | 49, 48, 50 |
+| new | 116.0, 115.9, 116.5 | 234, 219, 213 | 54, 56, 58 |
+
+Admission holds both at 47% busy, so a saving shows as more uplink and not as a lower cost.
+
+Timers in the runtime gave these, for one server and slot at three a core. Reading includes handling the datagrams.
+
+| | rounds | datagrams in | reading, us | turns, us | sending, us |
+| --- | --- | --- | --- | --- | --- |
+| shards, UDP | 14.1 | 23.1 | 107 | 68 | 74 |
+| shards, DPDK | 17.8 | 30.4 | 75 | 66 | 19 |
+| heartbeats, UDP | 8.0 | 8.1 | 26 | 8 | 40 |
+| heartbeats, DPDK | 7.5 | 7.0 | 11 | 7 | 4 |
+
+The kernel took 27 us a carrier-slot. Copying was 6 of that, and no other function took over 1.
+
+| option | why it was not built |
+| --- | --- |
+| More heartbeats ride on other traffic | About 11 datagrams a slot leave a server for two or three partners. A silence of 200 us needs four or five for each, so that is the floor already |
+| One heartbeat for all partners | Without multicast the kernel still sends a packet to each |
+| Each server has one watcher, which tells the others | It would save two thirds of them, but adds a hop and a poll to the takeover |
+| Heartbeats only while uplink blocks are in flight | Admission and the downlink also go by suspicions, in every slot |
+| Connected sockets | Looking up routes is under 1 us a carrier-slot |
+| `io_uring` | It saves calls and not packets, and containers often forbid it |
+
+A longer `pool.silence_us` makes heartbeats rarer in proportion, for a slower takeover.

@@ -10,6 +10,7 @@ Code that was built, measured and left out. The files here are not compiled.
 | One core decides a host's contended requests in order | `ordered_excess.patch`, on commit 212568aa | [admission without a lock](../trunk-admission.md) |
 | Hedges wait while the partner's results keep coming | `patient_hedges.patch`, on the commit that adds it | It [saved no hedge](../rounds-and-blocks.md#what-lost) |
 | Admission under one lock | commit 499b5e6 | the same |
+| memif copies each frame in the server | commit c7d5c6e6 | [who copies a frame](../zero-copy.md) |
 | memif's frames are fetched only at their start | `memif_starts.patch`, on commit 948093af | It saves the rig's servers [under 1 us a carrier-slot](../roofline.md), and was held back while a safety finding of the search was untraced |
 | A cheaper slot path | `slot_path.patch`, on commit 7232c5b6 | [speed work that did not land](../speed-left-out.md) |
 | A faster receiver | `faster_receiver.patch`, on commit 7232c5b6 | the same |
