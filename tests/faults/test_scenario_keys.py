@@ -124,7 +124,8 @@ CHANGES: dict[str, tuple[str, ...]] = {
 }
 # A simulation has no wall clock, network card or node that is started by hand.
 FOR_LIVE_NODES = {"time_scale": "3", "history.mb": "off", "fronthaul.vlan": "5", "fronthaul.priority": "5"}
-# None is meant to change a simulation's figure. tests/sim/fapi_test.cpp, tests/sizing and tests/rig/launch have them.
+# None is meant to change a simulated figure. tests/sim/fapi_test.cpp, tests/sizing and tests/rig/launch have
+# them.
 TESTED_ELSEWHERE = {"simulation.mac", "simulation.sized_for_cores", "fronthaul.driver"}
 
 BEYOND_THE_MODEL = {
