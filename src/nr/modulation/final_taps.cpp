@@ -17,8 +17,7 @@ namespace ranpool::nr::HWY_NAMESPACE {
 namespace {
 
 /// The filter for one vector of subcarriers. With two `Forms`, each tap is followed by itself times j.
-/// The filter keeps both for narrow vectors, where that saves a seventh of the equaliser. Wide ones gain
-/// nothing.
+/// Keeping that saves AVX2 a seventh of its time from samples to soft bits, and AVX-512 nothing.
 template <int Layers, int Antennas, int Forms = (Layers == 1 && kFloatLanes <= 8 ? 2 : 1)>
 struct Tile {
   static constexpr int kForms = Forms;
@@ -197,18 +196,15 @@ class ByFinalTaps {
     Place place = source_.place(symbol, first, count);
     const OwnTile* tile = tiles_ + first / kFloatLanes;
     const ComplexVector correction = all(corrections_[symbol]);
-    const auto next = [&](int vectors) HWY_ATTR {
-      tile += vectors;
-      out = out + vectors * kFloatLanes * Layers;
-      count -= vectors * kFloatLanes;
-    };
     if constexpr (Layers == 1) {
-      for (; count > 2 * kFloatLanes; next(kPeriodVectors), place.samples += place.period_bytes)
+      for (; count > 2 * kFloatLanes; count -= kWidth, tile += kPeriodVectors, out = out + kWidth) {
         apply<kPeriodVectors>(place, 0, tile, correction, out);
+        place.samples += place.period_bytes;
+      }
       if (count > kFloatLanes) return apply<2>(place, 0, tile, correction, out);
       if (count > 0) apply<1>(place, 0, tile, correction, out);
     } else {
-      for (int index = 0; count > 0; next(1)) {
+      for (int index = 0; count > 0; count -= kFloatLanes, ++tile, out = out + kFloatLanes * Layers) {
         apply<1>(place, index, tile, correction, out);
         if (++index < kPeriodVectors) continue;
         index = 0;

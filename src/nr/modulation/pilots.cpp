@@ -75,6 +75,7 @@ class SentPilots {
 struct Sums {
   Reading energy;
   Reading empty;
+  Reading empty_peak;
   alignas(64) std::array<std::int64_t, 2 * kMaxAntennas> zeros;
 };
 
@@ -99,6 +100,7 @@ HWY_INLINE void read_part(const Iq* early, const std::int32_t* sent, int first, 
   Reading* above = &out.empty[first / 2];
   FloatVector energy[] = {first == 0 ? all(0.0F) : get(sums.energy, part), all(0.0F)};
   FloatVector empty = first == 0 ? all(0.0F) : get(sums.empty, part);
+  FloatVector peak = first == 0 ? all(0.0F) : get(sums.empty_peak, part);
   auto zeros = first == 0 ? hn::Zero(both_symbols) : hn::Load(both_symbols, &sums.zeros[part / 2]);
   for (const Reading* end = reading + count; reading < end;) {
     HWY_UNROLL(3)
@@ -118,11 +120,13 @@ HWY_INLINE void read_part(const Iq* early, const std::int32_t* sent, int first, 
       zeros -= hn::VecFromMask(both_symbols, hn::BitCast(both_symbols, even) == hn::Zero(both_symbols));
       const FloatVector power = power_of(odd);
       empty += power;
+      peak = hn::Max(peak, power);
       put(power, *above++, part);
     }
   }
   put(energy[0] + energy[1], sums.energy, part);
   put(empty, sums.empty, part);
+  put(antenna_peaks(peak), sums.empty_peak, part);
   hn::Store(zeros, both_symbols, &sums.zeros[part / 2]);
 }
 
@@ -163,7 +167,7 @@ HWY_NOINLINE HWY_FLATTEN void read_two(const PuschPdu& pdu, const PuschSamples& 
     out.antennas = antennas;
     out.scale = scale;
     out.ramp = 0;
-    out.mean_power = out.empty_noise = {};
+    out.mean_power = out.empty_noise = out.empty_peak = {};
     for (int part = 0; part < 4 * antennas; part += kFloatLanes) {
       const FloatVector energy = get(sums[group].energy, part);
       const FloatVector empty = get(sums[group].empty, part);
@@ -182,6 +186,7 @@ HWY_NOINLINE HWY_FLATTEN void read_two(const PuschPdu& pdu, const PuschSamples& 
       const float* empty = &sums[group].empty.lanes[4 * antenna];
       out.mean_power[antenna] = (energy[0] + energy[2]) * (scale * scale * share);
       out.empty_noise[antenna] = (empty[0] + empty[1]) * share;
+      out.empty_peak[antenna] = sums[group].empty_peak.lanes[4 * antenna];
       out.zeros[antenna] =
           static_cast<int>(sums[group].zeros[2 * antenna] + sums[group].zeros[2 * antenna + 1]);
       all_pilots = {all_pilots[0] + energy[0], all_pilots[1] + energy[2]};

@@ -82,6 +82,8 @@ struct PilotReadings {
   /// The noise power on one resource element, by the empty subcarriers, whatever the channel does. Where
   /// there are none it is a first guess, by how neighbouring readings differ.
   PerAntenna empty_noise;
+  /// The most on any one of those.
+  PerAntenna empty_peak;
   /// The pilots that are 0 in every symbol.
   std::array<int, kMaxAntennas> zeros;
   std::array<Reading, kMaxPilots + kZerosAfter> pilots;

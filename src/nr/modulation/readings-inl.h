@@ -41,6 +41,10 @@ HWY_INLINE FloatVector antenna_sums(FloatVector value) {
   value += symbols_swapped(value);
   return value + parts_swapped(value);
 }
+HWY_INLINE FloatVector antenna_peaks(FloatVector value) {
+  value = hn::Max(value, symbols_swapped(value));
+  return hn::Max(value, parts_swapped(value));
+}
 /// Each antenna's first two lanes of `a` and then of `b`, or their last two.
 template <class V>
 HWY_INLINE V lower_halves(V a, V b) {

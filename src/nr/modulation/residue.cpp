@@ -82,9 +82,8 @@ HWY_NOINLINE HWY_FLATTEN void write_residue(const PilotPattern& pattern, const P
       }
     }
   }
-  peak = hn::Max(peak, symbols_swapped(peak));
   put(sum, totals.sum, part);
-  put(hn::Max(peak, parts_swapped(peak)), totals.peak, part);
+  put(antenna_peaks(peak), totals.peak, part);
   put(most, totals.most_in_a_prb, part);
 }
 

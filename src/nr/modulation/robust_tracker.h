@@ -6,9 +6,9 @@ namespace ranpool::nr {
 
 /// How far to look for more than noise on the air. That doubles the time of a narrow estimate.
 enum class Doubts : std::uint8_t {
-  /// The pilots are surveyed only if the PDU leaves no empty subcarriers to show the noise.
+  /// Unless the empty subcarriers show more than noise, or there are none.
   kNone,
-  /// Only they are read.
+  /// Only the pilots are read.
   kOfPilots,
   /// Some data are searched for a false antenna too.
   kAll,
