@@ -324,8 +324,8 @@ class ByFinalTaps {
 
 template <int Layers, int Antennas>
 void apply_taps(const Equaliser& equaliser, const DataElements& elements, EqualisedSymbols out) {
-  // Several layers seldom come in narrow mantissas.
-  if constexpr (Layers == 1) {
+  // Several layers seldom come in narrow mantissas, and emulated vectors would only take long to compile.
+  if constexpr (Layers == 1 && HWY_TARGET != HWY_EMU128) {
     const int width = elements.source->location_of(0).width;
     if (width != 0 && width <= NarrowUnpacker::kWidest)
       return equalise_stretches<ByFinalTaps<1, Antennas, PackedSource>>(equaliser, elements, out);
