@@ -22,7 +22,7 @@ The price is on processors with no wide carry-less multiply, where Highway split
 
 **Two loops, not one.** The plan was one pass from compressed bytes to soft bits. But a PRB is 24 values behind an exponent byte,
 which fills three quarters of a vector, and demapping wants full ones. So a code block's samples are expanded into 6 kB or so, and
-demapped from there.
+demapped from there. Off the flat path, the equaliser now [reads the packed bytes](one-estimator.md#the-equaliser).
 
 **Stop at the first failed code block.** One failure already fails the attempt. Failing code blocks cost twice what passing ones
 do, and after combining they cost less than a first pass. Stopping took the uplink from 775 to 739 ns a PRB, and large blocks from

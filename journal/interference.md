@@ -17,7 +17,7 @@ disturbed pilot is kept and a jammed one bridged. The flat path only adds the fo
 
 Two things cannot be seen in the pilots at all:
 
-- **An antenna with sound pilots and false data:** a neighbour with our DM-RS identity, an unlocked oscillator, crackle. Each antenna's data are compared with what the other three foretell, on 32 subcarriers. In the pool a lone code block does so [only after it fails](phy-in-the-busy-hour.md).
+- **An antenna with sound pilots and false data:** a neighbour with our DM-RS identity, an unlocked oscillator, crackle. Each antenna's data are compared with what the other three foretell, on 32 subcarriers. In the pool a lone code block does so [only after it fails](one-estimator.md#a-lone-code-blocks-second-try).
 - **A strong spur takes its PRB with it,** since the PRB shares an exponent: at 20 dB and 5 bits the rest has 8 dB of SNR. So the radio unit blanks it before compressing. The pool erases a pilot that is 0, and between the pilots enough of the spur is left to be seen.
 
 ## Results

@@ -78,7 +78,7 @@ As a share of that direction's time just before it, on Emerald Rapids.
 | Short rows hear and then answer, in half the code, and deciding is unrolled | 0.95 | 1.00 |
 | A timing ramp is built in registers | 0.98 to 0.99 | |
 
-**The price of the late search.** While an antenna is false, each small block is estimated and decoded twice, and so has twice the chances at a wrong CRC. That time was not measured, and admission learns of it only as it does of any slow decoding.
+**The price of the late search.** While an antenna is false, each small block is estimated and decoded twice, and so has twice the chances at a wrong CRC. Both were [measured and bounded later](one-estimator.md#a-lone-code-blocks-second-try).
 
 ## Accuracy
 

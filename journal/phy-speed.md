@@ -114,7 +114,7 @@ The 0.20 is one antenna at 400 Hz, near its error floor, where the staircase wan
 - **Rotating the encoder's columns by two permutations**, so that no load straddles a line: 0.99, for a third kind of column.
 - **That the decoder's rows were bound by one port.** The count promised a quarter of their time, and they gained a twentieth.
 - **That memory held the receiver back.** The three changes that shrink its working set gave 4% together. Counting iterations gave far more: 98% of clean code blocks took two, only because a third of row 3's checks fail by chance at MCS 27.
-- **Not built: final taps for each subcarrier**, which need 36 operations in place of 76. At 30 dB even 10 Hz of Doppler counts as drift, and taps for several layers are not linear in time. It would have been a second path, for still channels.
+- **Not built: final taps for each subcarrier**, which need 36 operations in place of 76. At 30 dB even 10 Hz of Doppler counts as drift, and taps for several layers are not linear in time. It would have been a second path, for still channels. [It was built later](one-estimator.md#the-equaliser).
 - **Not built: unpacking inside the equaliser.** It spares one store and one load a vector, which do not use the vector ports, and it would put the compression's format into every kernel.
 
 ## Accuracy against the standard and OCUDU

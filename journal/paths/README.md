@@ -29,3 +29,5 @@ Each patch passes `git apply --check` on its commit. Most do not apply to today'
 `host_file.patch` applies to 7a3e9e06. It measures a host into a file that `size` and `simulate` take, and has its own journal entry. It was left out because its fit fails its test on a slow host. With it the simulator matched the live busy hour, but held twice the quiet hour's live size.
 
 `outside_scripts.patch` is no path that lost. It makes the testers' outside scripts follow the interfaces of 0.8.0: `pool init`, one store, `will_resend` and the result of `transmit`. It changes none of their demands.
+
+`planar_estimator.patch` applies to 5322991f. It keeps the estimator with pilots across the lanes and tunes it, which is [slower with four antennas and faster with one](../one-estimator.md#which-estimator-stays).

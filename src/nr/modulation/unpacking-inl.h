@@ -147,7 +147,7 @@ inline constexpr auto kWordLayouts = [] {
 }();
 
 /// With VBMI's permutations across the whole vector, which Highway 1.0 lacks: five steps, where the
-/// GroupUnpacker takes fourteen (journal/front-end-speed.md). Vector n starts in PRB n, and is loaded from
+/// GroupUnpacker takes fourteen (journal/one-estimator.md). Vector n starts in PRB n, and is loaded from
 /// there.
 template <int Widest>
 class WordUnpacker {
