@@ -29,3 +29,5 @@ What makes it cheap:
 - A block of one code block, which is nine in ten, runs all three steps as one.
 
 The downlink goes the other way. Encoding a small block takes 0.3 us and a step of the queue about 1, so a site's whole slot is one task unless it is over 25 us of work, and then there is one for each carrier.
+
+Keeping [runs of code blocks on one core](decoder-ending.md#runs-of-code-blocks-on-one-core) was counted later, and would save little.

@@ -19,6 +19,8 @@ Cost in iterations a block: wasted tries at 0.13 each, plus whole iterations run
 The rule is Z / 5 + 15. Fewer tries also give a wrong block fewer chances at a 16-bit CRC. Waiting for no failed checks at all
 would be worse: the count is of checks as their row *found* them, and about half of blocks pass with over 3% failing.
 
+A code block of several now has [a stricter rule, after any row](decoder-ending.md#choice).
+
 ## Giving up
 
 Give up when the failed share is over `a + 0.05 x iterations left + 1 / sqrt(Z)`.

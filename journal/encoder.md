@@ -23,4 +23,34 @@ size is about 15 PRBs, or 0.4 us here with both.
 - **One CRC routine.** Generators are scaled to degree 32 and folded by carry-less multiplication. It is about a fifth of the time. Without the
   512-bit multiply, large blocks take 44 ns rather than 28, which is most of the gap to AVX2.
 
-The encoder is now about 0.6 us a carrier-slot, so I stopped. Narrower vectors for middle sizes gained less than I expected.
+The encoder was then about 0.6 us a carrier-slot, so I stopped. Narrower vectors for middle sizes gained less than I expected.
+
+## The busy hour's blocks
+
+In a replayed server with AVX2, encoding and its CRCs took nearly as long as decoding. A prototype kept the columns in registers and rotated them by byte permutations, with three code blocks in flight. It measured 0.76 of 0.7.1's downlink on Zen 5, but was intrinsics for AVX-512 VBMI alone (commit fde4ed09).
+
+These are shares of 0.7.1's time, each row with those above it. Builds took turns in one process on a loaded Emerald Rapids, with warm caches, and [the method](decoder-ending.md#method) is the decoder's. Ratios repeat to about 0.03.
+
+| | AVX2: 1 to 4 PRBs | wider | AVX-512: 1 to 4 PRBs | wider |
+| --- | --- | --- | --- | --- |
+| the prototype | 0.94 | 1.01 | 0.85 to 0.90 | 0.85 to 0.89 |
+| ... without its register encoder | the same | the same | 0.94 | 0.99 |
+| Graph 1 at Z 384 compiled in | 0.96 | 0.90 to 0.93 | 0.96 | 0.84 |
+| Both CRCs from one pass, and tighter loops | 0.96 | 0.85 | 0.96 | 0.79 |
+| No prefetches of the block or the planes | 0.95 | 0.81 | 0.95 | 0.75 |
+| **No routine of its own for Z up to 128** | **0.96** | **0.82** | **0.94** | **0.75** |
+| the last row with cold caches | 0.94 | 0.89 | 0.93 | 0.83 |
+
+In the replayed server, the encoder and CRCs had 0.85 to 0.88 of the prototype's samples with AVX2, and 0.96 to 1.00 with AVX-512. So there is one encoder, in Highway. Small blocks with AVX-512 pay up to a tenth for that.
+
+- **The compiled graph.** Edges whose shifts differ by whole bytes are added as plain loads, and each of the eight classes is shifted once. A core row then takes about 95 instructions with AVX2, and not 190 (by count). Under the sanitizers the file takes 230 s to compile, and took 90.
+- **One pass for two CRCs.** The three generators' product has degree 64. Data that are folded modulo that keep every CRC, so a code block is folded once, and only the last reduction is done twice.
+- **The prefetches** were for a block that another core had written. The encoding job now reads it first, for its keyed check.
+
+| what lost | result |
+| --- | --- |
+| The core rows' lengths compiled in for every Z | small blocks 0.90 warm, and 1.01 cold |
+| ... and eight extension rows too | 0.91 warm, and 1.10 cold. Code that is seldom run must be short |
+| Four code blocks interleaved by words, or eight by bits | not built: by count, the transposing costs most of what the rotations save |
+
+**Block sizes** came from a table of 244 kB, and 60% of `make_pusch` waited for it. The prototype worked them out and was slower, at 0.54 us against 0.43. Without the maths library that takes under half as long, so now only blocks of up to 4 PRBs have a table. The gain was too small to show in the replayed server.
