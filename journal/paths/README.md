@@ -20,6 +20,8 @@ Code that was built, measured and left out. The files here are not compiled.
 | One core does a server's whole round | `whole_rounds.cpp`, which commit ccd084e1 replaced | [the turn](../the-turn.md) |
 | Paired minima in the decoder | `paired_minima.h`, written for commit 2f038773 | [cold caches](../cold-caches.md) |
 | Zigzag checks in the decoder | `zigzag_checks.h`, written for commit 80189d7a | [the decoder's schedule](../decoder-schedule.md) |
+| A late row runs only its vectors with failed checks | `sparse_rows.patch`, on commit c9d844d3 | [how a code block ends](../decoder-ending.md) |
+| The encoder keeps its columns in AVX-512 registers | commit fde4ed09 | [the encoder](../encoder.md#the-busy-hours-blocks) |
 | Small code blocks share a vector | `shared_vector.cpp`, written for commit 27aae5fe | [shared vectors](../decoder-shared-vectors.md) |
 
 Each patch passes `git apply --check` on its commit. Most do not apply to today's code.
