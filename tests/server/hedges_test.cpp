@@ -17,10 +17,10 @@ class LateOwner : public SmallPool {
     stage.passes = [](const fake::Packet& packet, NodeId to) {
       return to != kOwner || !packet.has(fronthaul::kSamples);
     };
-    for (std::uint16_t index = 0; index < results.size(); ++index) {
+    for (std::size_t index = 0; index < results.size(); ++index) {
       if (!results[index]) continue;
       stage.run_until(hedge + *results[index]);
-      stage.say({kOwner}, kStandby, Done{{kSlot, 0, index}, Done::Step::kPassed});
+      stage.say({kOwner}, kStandby, Done{{kSlot, 0, static_cast<std::uint16_t>(index)}, Done::Step::kPassed});
     }
   }
   std::int64_t hedged_by(Nanos time) {

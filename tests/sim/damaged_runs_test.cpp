@@ -27,7 +27,7 @@ std::uint64_t damage_in_last_run(const Packet& packet) {
 }
 
 struct Played {
-  Report report;
+  double first_try_bler = 0;
   std::int64_t harmed = 0;    ///< attempts, at each server
   std::array<int, 3> ends{};  ///< acked, failed and missed
   std::int64_t rejected = 0;
@@ -50,7 +50,8 @@ Played play(Harm harm, const std::vector<NodeId>& victims, const std::string& ev
     if (harm == Harm::kLoss) delivery.at = kNever;
     if (harm == Harm::kDamage) delivery.damage = damage_in_last_run(packet);
   });
-  played.report = simulator.check();
+  const Report report = simulator.check();
+  played.first_try_bler = report.json["uplink"]["first_try_bler"];
   played.harmed = std::ssize(harmed);
   for (int index = 0; const End end : {End::kAcked, End::kFailed, End::kMissed})
     played.ends.at(index++) = count_ends(simulator, end, 0, kNever);
@@ -60,7 +61,7 @@ Played play(Harm harm, const std::vector<NodeId>& victims, const std::string& ev
   }
   played.repair_bytes = simulator.counter(kOwner, Counter::repair_bytes);
   EXPECT_GT(played.harmed, 20);
-  EXPECT_TRUE(played.report.safe) << played.report.summary();
+  EXPECT_TRUE(report.safe) << report.summary();
   return played;
 }
 
@@ -70,7 +71,7 @@ TEST_P(DamagedRuns, AtTheOwnerAreLeftToTheStandby) {
   const Played played = play(Harm::kDamage, {kOwner}, "", {GetParam()});
   EXPECT_EQ(played.rejected, played.harmed);
   EXPECT_EQ(played.ends[2], 0);
-  EXPECT_NEAR(played.report.json["uplink"]["first_try_bler"].get<double>(), 0.1, 0.05);
+  EXPECT_NEAR(played.first_try_bler, 0.1, 0.05);
 }
 
 // A NACK would lower the device's MCS, and many would have its site name it as failing.
