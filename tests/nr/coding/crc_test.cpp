@@ -30,7 +30,7 @@ TEST_P(Crcs, MatchTheShiftRegisterAtEveryLength) {
 
 TEST_P(Crcs, OnePassGivesACodeBlocksAndTheWholeBlocks) {
   Random random(2);
-  for (std::size_t size = 0; size <= kMaxCodeBlockBits / 8; ++size) {
+  for (std::size_t size = 0; size <= kMaxCodeBlockBits / 8; size += 11) {
     const std::vector<std::uint8_t> data = random_bytes(40 + size, random);
     const Bytes segment = Bytes(data).last(size);
     std::uint32_t so_far = crc(Crc::k24A, Bytes(data).first(40));

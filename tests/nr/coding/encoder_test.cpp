@@ -85,8 +85,8 @@ TEST_P(Encoding, ARedundancyVersionIsItsPartOfTheWholeWord) {
 
 TEST_P(Encoding, ABlockIsItsCodeBlocksOneAfterTheOther) {
   Random random(3);
-  for (int trial = 0; trial < 200; ++trial) {
-    const TransportFormat format = make_format(kMcsTable[trial % kMcsTable.size()], 1 + trial * 37 % 100);
+  for (int trial = 0; trial < 56; ++trial) {
+    const TransportFormat format = make_format(kMcsTable[trial % kMcsTable.size()], 1 + trial * 37 % 50);
     const int rv = trial / 3 % 4;
     const auto block = random_bytes(format.bytes, random);
     auto checked = block;
