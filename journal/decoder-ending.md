@@ -42,6 +42,7 @@ Shares of a wide code block's instructions, in the model.
 
 Only code blocks of graph 1 with a second CRC behind them stop after any row, and only in an iteration of the core rows alone. For small blocks the extra branches cost more than the rows saved: they took 3 to 6% longer. The rule is stricter than the one for whole iterations, so the CRC sees a wrong message 0.44 times a code block, against 0.47.
 Lone code blocks, and all that ask for [parity](parity-checks.md), gave the same bits as 0.7.1 in every comparison. Of 4,000 wide code blocks at the waterfall, 1,071 fail where 1,074 did. The 56 points of `bench_phy_tables curve` move by 0.00 dB in the mean and by 0.04 at most.
+Seven points of `bench_wrong_passes`, with 6.2 million failed blocks, pass the same 121 wrong ones by their CRC as 0.7.1 does, and none with parity.
 
 ## The fixed costs
 
