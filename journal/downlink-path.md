@@ -67,7 +67,8 @@ Blank carrier-slots in 12 simulated runs of 45 ms, each with one kill. The last 
 So asking did cost slots. Sending at once more than wins them back, since a crash finds fewer slots unsent.
 With the link of those 160 carriers cut until it is a third full, so that slots are paced, 12 kills blanked 91 slots in 0.7.1 and 34 at a later commit. Other changes to the takeover lie between.
 
-`SubmissionLimit` charged both servers. Now a site brings its part to both and pays where its bytes go. A server's bound is as before, so an owner may have twice as much, and a standby gets only what its own bound has left.
+`SubmissionLimit` still charges both servers, which pays for a resubmission in advance. Charging only the owner was tried, and the last two columns were played with it.
+It let twice as much of a flood reach the servers. With a stadium's downlink on Kestrel's pool, the worst bystander was then 8 to 10% blank in place of 0.8%, so it was taken out. The four rows then had 0, 0, 160 and 90, at a later commit.
 
 ## Sending at once
 

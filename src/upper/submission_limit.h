@@ -13,9 +13,9 @@ namespace ranpool::upper {
 /// Bounds the downlink that an endpoint hands to one server. A server has to receive it before it can refuse
 /// it, so a flood would make admitted uplink blocks late. What is over the bound is left blank here.
 ///
-/// Each site brings an equal part of the bound to both of its servers, and pays only where its blocks go.
-/// What it leaves is for the endpoint's other sites on those servers, and up to half of it is kept for the
-/// next slot. Sites that have lately asked and had the least go first.
+/// Each site brings an equal part of its servers' bound. What it leaves is for the endpoint's other sites on
+/// those servers, and up to half of it is kept for the next slot. Sites that have lately asked and had the
+/// least go first.
 ///
 /// The endpoint's own port bounds all of it together, but for carriers within their equal part of that.
 class SubmissionLimit {
@@ -55,19 +55,18 @@ class SubmissionLimit {
   bool goes_before(int site, int other) const {
     return std::pair(lately_[site].weight(), site) < std::pair(lately_[other].weight(), other);
   }
-  /// One carrier's slot. It may run into debt, or a large one would never go.
+  /// One carrier's slot. It may run into debt, or a large one would never go. The standby pays too, so that
+  /// it has room for whatever it asks for.
   bool admits(protocol::Pair pair, std::size_t bytes) {
-    const auto size = static_cast<std::int64_t>(bytes);
-    const bool has_port =
-        port_left_ > 0 || size <= port_ / std::max(sites_, sites_dealt_) / carriers_per_site_;
-    return has_port && admits_again(pair.owner, bytes);
-  }
-  /// A site's slot, for a standby that asks for it. The port has carried as much for the owner.
-  bool admits_again(NodeId server, std::size_t bytes) {
-    std::int64_t& left = servers_[server.index()].left;
-    if (left <= 0) return false;
-    left -= static_cast<std::int64_t>(bytes);
-    port_left_ -= static_cast<std::int64_t>(bytes);
+    Server& owner = servers_[pair.owner.index()];
+    Server& standby = servers_[pair.standby.index()];
+    const auto both_copies = static_cast<std::int64_t>(2 * bytes);
+    if (std::min(owner.left, standby.left) <= 0 ||
+        (port_left_ <= 0 && both_copies > port_ / std::max(sites_, sites_dealt_) / carriers_per_site_))
+      return false;
+    port_left_ -= both_copies;
+    owner.left -= static_cast<std::int64_t>(bytes);
+    standby.left -= static_cast<std::int64_t>(bytes);
     return true;
   }
 

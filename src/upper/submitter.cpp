@@ -45,19 +45,12 @@ void Submitter::submit(const SubmissionPart& head, Bytes blocks) {
   add(head.of.pair.owner, kept_[head.of.slot].emplace_back(Kept{head, std::move(copy)}));
 }
 
-void Submitter::answer(const protocol::Resubmit& asked, NodeId server, SubmissionLimit& limit) {
-  const auto is_wanted = [&](const Kept& kept) {
-    const protocol::Submission& of = kept.head.of;
-    return of.slot == asked.slot && of.site == asked.site && of.pair.standby == server &&
-           !kept.is_resubmitted;
-  };
-  std::size_t bytes = 0;
-  for (const Kept& kept : kept_[asked.slot]) bytes += is_wanted(kept) ? kept.blocks.size() : 0;
-  if (bytes == 0 || !limit.admits_again(server, bytes)) return;
+void Submitter::answer(const protocol::Resubmit& asked, NodeId server) {
   for (Kept& kept : kept_[asked.slot]) {
-    if (!is_wanted(kept)) continue;
-    kept.is_resubmitted = true;
-    add(server, kept);
+    const protocol::Submission& of = kept.head.of;
+    if (of.slot == asked.slot && of.site == asked.site && of.pair.standby == server &&
+        !std::exchange(kept.is_resubmitted, true))
+      add(server, kept);
   }
   flush();
 }

@@ -7,7 +7,6 @@
 #include "base/slot_ring.h"
 #include "protocol/downlink_messages.h"
 #include "protocol/outbox.h"
-#include "upper/submission_limit.h"
 
 namespace ranpool::upper {
 
@@ -24,8 +23,8 @@ class Submitter {
   /// It sets the fields of `head` that differ between parts. The last of them may wait for `flush`.
   void submit(const protocol::SubmissionPart& head, Bytes blocks);
   void flush();
-  /// Only once, only to the slot's standby, and within its limit, so that asking cannot flood a port.
-  void answer(const protocol::Resubmit& asked, NodeId server, SubmissionLimit& limit);
+  /// Only once, and only to the slot's standby, so that asking cannot flood a port.
+  void answer(const protocol::Resubmit& asked, NodeId server);
 
  private:
   static constexpr std::size_t kMostParts = 32;

@@ -39,16 +39,6 @@ TEST_F(Submissions, AFullSiteUsesWhatQuietOnesLeave) {
   for (int slot = 0; slot < 10; ++slot) EXPECT_EQ(play(sites), 4 * (35'000 + 19 * 1000));
 }
 
-TEST(Resubmissions, TakeOnlyWhatTheStandbysBoundHasLeft) {
-  SubmissionLimit limit({.sites = 1, .servers = 2, .cores_per_server = 1, .phy = {}});
-  limit.on_site(0, kPair);
-  int handed_in = 0;
-  while (limit.admits(kPair, 10'000)) ++handed_in;
-  int again = 0;
-  while (limit.admits_again(kPair.standby, 10'000)) ++again;
-  EXPECT_EQ(again, handed_in);
-}
-
 TEST(SubmissionsInSmallPackets, AreBoundedByTheirNumber) {
   protocol::Settings settings{.sites = 1, .servers = 2, .cores_per_server = 1, .phy = {}};
   settings.mtu = 1500;
@@ -86,7 +76,7 @@ TEST(SubmissionsOfManyServers, FitTheUpperNodesOwnPortAndLeaveRoomForALightSite)
         EXPECT_TRUE(limit.admits(pair, 100));
         continue;
       }
-      while (limit.admits(pair, kCarrier)) sent += kCarrier;
+      while (limit.admits(pair, kCarrier)) sent += 2 * kCarrier;
     }
   }
   constexpr std::size_t kPort = kSlots * kSlotTime / 8;
