@@ -51,6 +51,8 @@ Retransmissions add up their SNRs, each as a share of what it would need alone. 
 The simulator and admission take CPU times from `phy::decode_cost`. It is a fitted model of a PDU's elements, streams, layers, modulation, UCI, transform and code. It gives the channel estimate, which runs on one core, apart from the code blocks.
 `bench_phy_tables costs` compares it with the real receiver, both as ratios to one middling block. On a busy virtual Xeon, each kind of shape took 4% to 26% more than the model says in the mean, and single blocks from 9% less to 62% more.
 
+Since 0.7.1, the model is multiplied by [fitted prices](prices.md).
+
 After changing the receiver, write the tables again, rebuilding in between:
 
 ```sh

@@ -147,7 +147,7 @@ Hedges for a late partner get only what is left, and run after the server's own 
 ### What is learnt
 
 The machine's speed is remembered for 128 slots, and the load for 8. A host that is over 15% slower for three slots in a row is taken to be so at once.
-A result in the last 15% of its window is a close call. Close calls hold back up to 30% of the cores, which come back over about 256 slots.
+A result in the last 15% of its window is a close call. Close calls hold back up to 30% of the cores, which come back over about 256 slots. Since 0.7.1, [a stall's do not count](stalls.md), and [a lasting TDD load may use the 14%](margins.md).
 
 | of | states | sets |
 | --- | --- | --- |

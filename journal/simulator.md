@@ -53,7 +53,7 @@ Histories were identical to the earlier program's in all of these, and between 1
 
 ## The fitted costs
 
-They are in `src/rig/sim/costs.h`. They were fitted to the turn, packet and job times of live servers with 8 to 30 sites each, on default
+They are in `src/rig/sim/costs.h`, and since 0.7.1 are multiplied by [fitted prices](prices.md). They were fitted to the turn, packet and job times of live servers with 8 to 30 sites each, on default
 traffic, on tiny blocks and in overload, over loopback on an AMD EPYC virtual machine. Those runs timed each phase as a whole, so the split between a datagram and its
 bytes is an estimate, as is the cost of submitting a job. The result is too kind: with 0.6.0 it refused only 0.5% of `capacity.yaml` at 40 carriers a core, where a live Zen 3 pool carried 12.
 

@@ -58,8 +58,8 @@ SHOWN_BY = {
 }
 MOST_STEPS = 12
 TOLERANCE = 0.02
-# No work is free, whatever an error in another price may suggest.
-LEAST_PRICE = 0.2
+# A duel has no driver and one core, so it overstates a large saving.
+LEAST_PRICE = 0.5
 
 
 class Cost(NamedTuple):

@@ -9,6 +9,7 @@ Code that was built, measured and left out. The files here are not compiled.
 | `pool.tasks: block` | commit fe01d04 | [code-block parallelism](../code-block-parallelism.md) |
 | One core decides a host's contended requests in order | `ordered_excess.patch`, on commit 212568aa | [admission without a lock](../trunk-admission.md) |
 | Hedges wait while the partner's results keep coming | `patient_hedges.patch`, on the commit that adds it | It [saved no hedge](../rounds-and-blocks.md#what-lost) |
+| A lasting load uses more of the reserve for a crash | `fuller_sprint.patch`, on commit 12bfb83b | [It was late live](../margins.md#what-lost) |
 | Admission under one lock | commit 499b5e6 | the same |
 | memif copies each frame in the server | commit c7d5c6e6 | [who copies a frame](../zero-copy.md) |
 | memif's frames are fetched only at their start | `memif_starts.patch`, on commit 948093af | It saves the rig's servers [under 1 us a carrier-slot](../roofline.md), and was held back while a safety finding of the search was untraced |
