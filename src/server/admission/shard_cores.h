@@ -30,6 +30,7 @@ class ShardCores {
 
   /// The uplink slot that the next three calls are about.
   void look_at(Slot slot);
+  void pass(Slot slot) { cores_.pass(slot); }
   Nanos room(int lane) const { return cores_.lane(lane).room(); }
   /// Why the shard could not handle its packets, whichever server decodes it.
   std::optional<Cause> refuses_packets(const Request& request) const;
