@@ -35,10 +35,10 @@ POOL = (
 WIDE = "traffic.uplink_load=0.05 traffic.small_share=0"
 WORKLOADS = {
     "idle": "traffic.uplink_load=0.001 traffic.small_share=1",
-    "narrow": "traffic.uplink_load=0.05 traffic.small_share=1",
+    "narrow": "traffic.uplink_load=0.02 traffic.small_share=1",
     "one antenna": f"{WIDE} carrier.antennas=1",
     "four antennas": WIDE,
-    "two layers": f"{WIDE} carrier.ul_layers=2 carriers_per_site=2",
+    "two layers": "traffic.uplink_load=0.025 traffic.small_share=0 carrier.ul_layers=2",
     "equalised": f"{WIDE} radio.combining=radio",
     "downlink": "traffic.downlink_load=0.3",
 }
@@ -56,6 +56,8 @@ SHOWN_BY = {
     "samples": ("four antennas", "rest"),
     "downlink": ("downlink", "rest"),
 }
+# A carrier-slot may take this long, or four carriers nearly fill the core.
+MOST_US = 100
 MOST_STEPS = 12
 TOLERANCE = 0.02
 # A duel has no driver and one core, so it overstates a large saving.
@@ -79,6 +81,8 @@ def measure(builds: list[Path], workload: str, cpu: int, passes: int) -> list[Co
     programs = [str(build / "bench/duel/bench_duel") for build in builds]
     costs = []
     for arm in zip(*duel(programs, cpu, SCENARIO, settings_of(workload), passes), strict=True):
+        if max(one["us"] for one in arm) > MOST_US:
+            sys.exit(f"fit.py: a core of this host is too slow for the workload '{workload}', so it drops work")
         costs.append(
             Cost(
                 statistics.fmean(one["us"] - one["us_outside_jobs"] for one in arm),

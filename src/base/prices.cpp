@@ -4,17 +4,17 @@
 namespace ranpool {
 
 constinit const Prices kPrices{
-    .narrow_block = 1.00,
-    .flat = 1.00,
-    .tracked = 1.00,
-    .layers = 1.00,
-    .equalised = 1.00,
-    .encoding = 1.00,
-    .round = 1.00,
-    .block = 1.00,
-    .simulated_block = 1.00,
-    .samples = 1.00,
-    .downlink = 1.00,
+    .narrow_block = 0.76,
+    .flat = 0.97,
+    .tracked = 0.88,
+    .layers = 1.02,
+    .equalised = 0.95,
+    .encoding = 1.07,
+    .round = 1.16,
+    .block = 0.68,
+    .simulated_block = 1.13,
+    .samples = 0.50,
+    .downlink = 0.50,
 };
 
 }  // namespace ranpool
