@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "base/prices.h"
 #include "protocol/port_shares.h"
 
@@ -13,8 +15,20 @@ inline constexpr std::int64_t kBytesPerNano = 11;
 constexpr Nanos crossing(int mtu, std::int64_t bytes) {
   return bytes / kBytesPerNano + bytes * kPerDatagram / mtu;
 }
+
+/// On UDP, these shares of the tables are the kernel's, and no price changes them. Admission cannot tell its
+/// transport, so it starts from that one's cost, and learns if packets are cheaper.
+inline constexpr double kKernelsOfReceiving = 0.4;
+inline constexpr double kKernelsOfSending = 0.7;
+inline Nanos to_receive(double price, Nanos by_table) {
+  return at_price(std::lerp(price, 1.0, kKernelsOfReceiving), by_table);
+}
+inline Nanos to_send(double price, Nanos by_table) {
+  return at_price(std::lerp(price, 1.0, kKernelsOfSending), by_table);
+}
+
 inline Nanos downlink_crossing(int mtu, std::int64_t bytes) {
-  return at_price(kPrices.downlink, crossing(mtu, bytes));
+  return to_receive(kPrices.downlink, crossing(mtu, bytes));
 }
 
 /// The most downlink that the upper nodes hand one server in a slot, in bytes. Receiving it takes an eighth
