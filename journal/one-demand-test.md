@@ -151,7 +151,7 @@ A result in the last 15% of its window is a close call. Close calls hold back up
 
 | of | states | sets |
 | --- | --- | --- |
-| The cores (8) | jobs' time over their table's, on average and in the last three slots; how much cheaper than that a shard's packets are; the unbooked time of shards, and of heartbeats; how long plans wait; how busy the host is; close calls | the work that they do in a slot: 86% of the cores and 77% of a shard's, less 0.4 cores on a quiet host and 0.2 after a crash |
+| The cores (8) | jobs' time over their table's, on average and in the last three slots; how much cheaper than that a shard's packets are; the unbooked time of shards, and of heartbeats; how long plans wait; how busy the host is; close calls | the work that they do in a slot: 86% of the cores and 77% (since 0.7.1, [68%](prices.md#a-fuller-shard)) of a shard's, less 0.4 cores on a quiet host and 0.2 after a crash |
 | Each slot of the pattern (3) | its packets; the downlink that is asked for; what receiving that costs | what later slots put ahead of a slot |
 | A site (3) | its demand, what it was served and is owed | its class and rank |
 | The link (6) | the empty round trip; jitter; the queue; the most delivered in this queue, and in the last long one; the rate | the grants: none behind a queue of a slot |

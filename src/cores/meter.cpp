@@ -10,7 +10,7 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 // The share of the cores that is handed out. The rest makes errors of estimate die away.
 constexpr double kHostUse = 0.86;
 // The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
-constexpr double kShardUse = 0.77;
+constexpr double kShardUse = 0.68;
 // A host that is swamped by packets must still admit something, or its sites would never be served.
 constexpr double kLeastUse = 0.125;
 // A plan that waits longer than this shows that its shard is behind.
