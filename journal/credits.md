@@ -16,6 +16,8 @@ So a MAC that reports no buffer status is charged for its refusals, as before.
 
 These are single runs of a draft, on an AMD EPYC with AVX2 only. That draft halved the credit at each refusal, and counted each block that it held back twice. The credit now falls by a quarter of the way, and the last case refuses under 1%.
 
+The load now falls only if over a fifth of the blocks are refused too. [A few wide refusals](surges.md#who-is-refused) had held back the small blocks.
+
 **Counting.** The rig marks the first attempt of a block that waited for credit as `held_back`, and the checker counts one refusal for it, in the slot in which it went. Data that never became a block shows only in `played_share`.
 So a deep overload now reports little over half of its PRBs as refused, where it reported over 90%. That is a change of counting, and no gain.
 

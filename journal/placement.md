@@ -32,6 +32,25 @@ By site. Finer placement buys no higher use, because owners already [even out th
 
 Placement by carrier would be needed for a site whose packets alone are too much for one server's turns. That was not measured.
 
+## Evening out by load
+
+**Problem.** A site's standby followed from its shard, and its spare from a hash. A server keeps time for the partner that would leave it the most, so the most uneven pair sets the pool's size. After a crash it was worse: see [the bystanders](surges.md#who-is-refused).
+
+**Decision.** Owners and shards are chosen as before, since shards are stored and a founding file's are worked out anew at each start. Sites then move from an owner's heaviest standby to its lightest. In a pool of up to eight servers, with over two sites for each, a site's first spare is the one that is lightest once either of its pair is lost.
+
+The table has the fullest server's work, where the mean server's own sites are 1. It counts 0.3 for a site that it stands by for, and the other 0.7 for its heaviest partner's. Each figure is computed, as a mean of 200 orders of the busy hour's sites.
+
+| servers x shards, sites | all live: before, now | one lost: before, with even standbys, with spares too | fullest shard: before, now |
+| --- | --- | --- | --- |
+| 4 x 2, 20 | 1.65, 1.63 | 2.49, 2.48, 2.26 | 1.16, 1.22 |
+| 4 x 2, 28 | 1.62, 1.58 | 2.45, 2.44, 2.24 | 1.12, 1.17 |
+| 4 x 3, 30 | 1.68, 1.58 | 2.47, 2.44, 2.24 | 1.14, 1.34 |
+| 8 x 4, 80 | 1.66, 1.59 | 1.97, 1.94, 1.76 | 1.26, 1.46 |
+
+The floor for four servers is 1.53, and 2.20 with one lost. The estimate of 7% holds only with three shards. With two, the simulated busy hour at ten carriers a core gained 0.5%, which is within its noise. Three shards were not simulated.
+
+**Cost.** A shard's packets are less even, and with three shards it has two partners in place of one, so its batches are smaller. That was not measured live.
+
 ## The exact rules in 0.7.0
 
 Each site has a *pair* of servers in different failure domains. It picks them by whom it hears, and names them in every plan. There is no master and no election.

@@ -51,3 +51,5 @@ The TDD pool with four users stuck was not played again, since its seed was not 
 
 The time kept for the downlink also passed for a queue, which keeps starved blocks out. [Without that](T1153-needless-refusals.md), 14 of the 96 seeds fail.
 A trial put a begun block first, owed and starved, and charged its site for one part only. That left 8, and did not land, since its effect on promise 5 was not measured. In the two that were traced, each user left before the three or four rounds of HARQ that its block needed.
+
+**After 0.7.1.** Nothing was built for it. With cheaper packets and [a steadier credit](../surges.md#who-is-refused), 11 of the 96 seeds fail.

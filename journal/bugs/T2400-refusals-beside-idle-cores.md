@@ -21,3 +21,5 @@ The second load lost 6 blocks when [its test was loosened](../replaced-tests.md)
 **Test.** `cases.sim-admit-half-idle-refuses` and `server.TwoStandbys.ABusyOwnerOffersToTheOneWithCoresToSpare` are marked. The stadium takes 40 s, and has no test.
 
 **Tried.** An earlier admission lent time to each site. That cut the first load's refusals to 12%, and made more schedules late.
+
+**After 0.7.1.** [Even standbys and a steadier credit](../surges.md) did not help the first load, which has 56% of its PRBs refused. It is FDD, so it has no sprint.

@@ -34,3 +34,10 @@ So `cases.sim-server-link-falls-on-time`, which allows 30 late slots, cannot pas
 - Behind the downlink's queue the uplink delivers less than it could, so its true rate passed for a recovery. A small rise now counts only over three steady slots.
 
 Three of 150 seeds are still late again. In one that was traced, an uplink that was steady but not full passed for full. The round trip does not say which way its queue stands. `sim.LinkFall.NoLaterSlotIsLateThoughTheDownlinkQueuedFirst` is marked.
+
+**After 0.7.1.** Two more causes are mended (simulated).
+
+- A queue that grows fast lets no round trip through for a slot, so a fifth slot was granted. One slow trip now counts if the slot before had none. On 12 seeds the fall made 312 slots late on average, against 376.
+- Short queues never lowered the rate, which crept to 1.6 times the link's until a burst was late. On a link that is known to be slow, any queue now takes the rate back to 1.15 times what it delivered. The case's seed has 396 late slots against 520, and 9.5% of its downlink blank against 12.5%.
+
+The tests are `server.GovernedLink.OneSlowTripIsAQueueOnlyAfterASlotWithNone` and `cases.sim-server-link-falls`.

@@ -201,6 +201,16 @@ TEST_P(RandomSchedules, AreOnTimeWithinEachSurge) {
   EXPECT_GE(result.coverage.surges_judged, kEach);
 }
 
+// With their crashes, a few in a hundred are late: see T2.
+TEST_P(RandomSchedules, AreOnTimeInALateSurgeOnAFullPool) {
+  Scenario scenario = schedule(1 + GetParam(), only(Family::kFull));
+  std::erase_if(scenario.events, [](const Event& event) { return event.action != Event::Action::kSurge; });
+  Coverage coverage;
+  const std::optional<Failure> failure = judge(scenario, coverage);
+  EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
+  EXPECT_EQ(coverage.surges_judged, 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Search, RandomSchedules, testing::Range(0, 6));
 
 Scenario small_pool(const std::string& events) {
