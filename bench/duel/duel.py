@@ -40,7 +40,8 @@ def duel(builds: list[str], cpu: int, scenario: str, settings: list[str], passes
             for build in builds
         ]
         play(arms)  # fills the PHY's caches
-        return [play(arms) for _ in range(passes)]
+        rounds = [play(arms) for _ in range(passes)]
+    return rounds
 
 
 def describe(passes: list[Pass], firsts: list[Pass], figure: str) -> str:

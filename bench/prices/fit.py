@@ -82,7 +82,9 @@ def measure(builds: list[Path], workload: str, cpu: int, passes: int) -> list[Co
     costs = []
     for arm in zip(*duel(programs, cpu, SCENARIO, settings_of(workload), passes), strict=True):
         if max(one["us"] for one in arm) > MOST_US:
-            sys.exit(f"fit.py: a core of this host is too slow for the workload '{workload}', so it drops work")
+            sys.exit(
+                f"fit.py: a core of this host is too slow for the workload '{workload}', so it drops work"
+            )
         costs.append(
             Cost(
                 statistics.fmean(one["us"] - one["us_outside_jobs"] for one in arm),
@@ -93,13 +95,13 @@ def measure(builds: list[Path], workload: str, cpu: int, passes: int) -> list[Co
 
 
 def simulate(build: Path, workload: str) -> Cost:
-    sets = [
-        word for one in (*settings_of(workload), "simulation.phy=modelled") for word in ("--set", one)
-    ]
+    sets = [word for one in (*settings_of(workload), "simulation.phy=modelled") for word in ("--set", one)]
     with tempfile.TemporaryDirectory() as folder:
         run = Path(folder, "run")
         subprocess.run(
-            [build / "ranpool", "simulate", SCENARIO, "--out", run, *sets], check=True, stdout=subprocess.DEVNULL
+            [build / "ranpool", "simulate", SCENARIO, "--out", run, *sets],
+            check=True,
+            stdout=subprocess.DEVNULL,
         )
         counters = json.loads((run / "report.json").read_text())["counters"]
     return Cost(counters["busy_ns"] - counters["overhead_ns"], counters["overhead_ns"])
@@ -155,17 +157,22 @@ def main() -> None:
             prices = {name: max(round(price, 2), LEAST_PRICE) for name, price in wanted.items()}
             write(prices)
             subprocess.run(
-                ["cmake", "--build", given.build, "--target", "ranpool"], check=True, stdout=subprocess.DEVNULL
+                ["cmake", "--build", given.build, "--target", "ranpool"],
+                check=True,
+                stdout=subprocess.DEVNULL,
             )
             simulated = ratios(yardstick, simulate_all(given.build))
             wanted = {
-                name: max(price * measured[name] / simulated[name], LEAST_PRICE) for name, price in prices.items()
+                name: max(price * measured[name] / simulated[name], LEAST_PRICE)
+                for name, price in prices.items()
             }
             wanted["block"] = prices["block"]  # only admission has it, so it stays as it was measured
             if all(abs(wanted[name] / prices[name] - 1) < TOLERANCE for name in prices):
                 break
     for name, price in prices.items():
-        print(f"{name}: {price:.2f}, for {simulated[name]:.2f} of 0.7.1 simulated and {measured[name]:.2f} measured")
+        print(
+            f"{name}: {price:.2f}, for a ratio of {simulated[name]:.2f} against {measured[name]:.2f} measured"
+        )
 
 
 if __name__ == "__main__":
