@@ -2,6 +2,8 @@
 
 **Problem.** Real cells have two or four receive streams. Four make the uplink's samples 3.4 times as large, and Kestrel's link is already about half full with one.
 
+[Equalised layers](equalised-layers.md) have since replaced the combined stream that this entry describes.
+
 Both ways are built, as `radio.combining`. The radio unit runs the pool's own tracker, combines by maximum ratio, and divides by the root of the gain. What it sends is
 then one antenna's grid with a real, fading channel and white noise, so the pool needs no second receiver and the wire no new message.
 

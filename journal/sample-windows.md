@@ -12,7 +12,7 @@ The pool reaches 1,440 us and 1,155 us. A busy carrier of four antennas has abou
 
 ## The design
 
-The rules are [below](#the-exact-rules-in-070). Sites still pace evenly, and the whole pool has one window, so the sum of their rates is known and the switch needs almost no queue.
+The rules are [below](#the-exact-rules-in-070). A slot that fits the switch's queue is now [sent sooner](early-samples.md). Otherwise sites still pace evenly, and the whole pool has one window, so the sum of their rates is known and the switch needs almost no queue.
 
 - Choosing the window after a slot's own plans would be exact, but the cores have granted by then.
 - Giving each site a short turn in the window would make blocks arrive evenly. By estimate, random turns need about half of a 1 MB queue, and a shard has too few sites to deal exact ones. It was not built.
