@@ -40,3 +40,5 @@ Of 60 drawn pools with several antennas, half load and deadlines of 890 to 950 u
 The wait is now at most a fifth of that time, but never under the usual 60 us. The case broke the promise on 17 of 20 seeds, and now has no late slot on them. It carries as much, and deadlines of 1,115 us or more are not affected. The 60 pools were not played again.
 
 Sites can still move and pile up behind thin ports: one of 70 seeds of `sim-admit-jumbo-frames-on-thin-ports` had 62 late slots.
+
+**After 0.7.1.** The marked case breaks the promise on 1 of its first 180 seeds, which it now plays first. Nothing was built for it.

@@ -136,14 +136,15 @@ void even_out(std::vector<Pair>& pairs, const std::vector<int>& sites, const std
               const std::vector<NodeId>& standbys, std::vector<double> loads) {
   while (!sites.empty()) {
     const auto [lightest, heaviest] = std::ranges::minmax_element(loads);
-    if (*heaviest - *lightest <= 2 * kLeastGain * *heaviest) return;
+    const double gap = *heaviest - *lightest;
+    if (gap <= 2 * kLeastGain * *heaviest) return;
     const NodeId from = standbys[heaviest - loads.begin()];
     const NodeId to = standbys[lightest - loads.begin()];
     // One site goes, and one may come back. The gain is what the heavier of the two then has less.
     std::tuple best(kLeastGain * *heaviest, -1, -1);
     const auto consider = [&](int site, int back) {
       const double moved = weights[site] - (back < 0 ? 0 : weights[back]);
-      best = std::max(best, std::tuple(std::min(moved, *heaviest - *lightest - moved), site, back));
+      best = std::max(best, std::tuple(std::min(moved, gap - moved), site, back));
     };
     for (const int site : sites) {
       if (pairs[site].standby != from) continue;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -143,7 +142,9 @@ std::pair<double, double> unevenness(const Settings& settings, NodeId lost) {
     for (const NodeId server : {ranking[0], ranking[1]}) held[server] += placement.weight(site);
     left[{ranking[0], ranking[1]}] += placement.weight(site);
   }
-  const auto most = [](const auto& loads) { return std::ranges::max(loads | std::views::values); };
+  const auto most = [](const auto& loads) {
+    return std::ranges::max_element(loads, {}, [](const auto& one) { return one.second; })->second;
+  };
   const double servers = settings.servers - (lost ? 1 : 0);
   return {most(held) * servers / 2 / settings.sites, most(left) * servers * (servers - 1) / settings.sites};
 }

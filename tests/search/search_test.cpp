@@ -435,7 +435,7 @@ TEST(Search, AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded) {
 }
 
 TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) {
-  expect_open("T2", "crash-in-a-wide-surge.yaml", "broke on_time, with a crash");
+  expect_none_fails("crash-in-a-wide-surge.yaml", 0, 24);
 }
 
 TEST(Search, ACrashInASurgeBothWaysMakesNoSlotLate) {
