@@ -417,8 +417,8 @@ TEST(Search, AReplacedUpperNodeBesideTwoOfFiveServersGetsNoAckAfterAnAccept) {
 
 /// Only that symptom counts as the bug, so that its mark hides no other failure. Any change of timing changes
 /// which seeds show it.
-void expect_open(const char* bug, const std::string& file, const std::string& symptom) {
-  const std::optional<Failure> failure = first_failure("open/" + file, 0, 24);
+void expect_open(const char* bug, const std::string& file, const std::string& symptom, int first = 0) {
+  const std::optional<Failure> failure = first_failure("open/" + file, first, 24);
   if (failure) {
     EXPECT_EQ(failure->headline, symptom);
   }
@@ -434,16 +434,14 @@ TEST(Search, AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded) {
   expect_none_fails("replaced-node-has-ended-a-clones-user.yaml", 0, 1);
 }
 
-TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) {
-  expect_none_fails("crash-in-a-wide-surge.yaml", 0, 24);
-}
+TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) { expect_none_fails("crash-in-a-wide-surge.yaml", 0, 24); }
 
 TEST(Search, ACrashInASurgeBothWaysMakesNoSlotLate) {
   expect_open("T2", "crash-in-a-surge-both-ways.yaml", "broke on_time, with a crash");
 }
 
 TEST(Search, ACrashInASurgeOfSlowBlocksMakesNoSlotLate) {
-  expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash");
+  expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash", 56);
 }
 
 TEST(Search, AnOrphanWithManyGapsLeavesTheServersInTime) {

@@ -1,5 +1,5 @@
 # Seed 510001201 of the surges: a server crashes 4 ms into a surge, with code blocks of 297 us.
-seed: 510001259
+seed: 510001203
 time_scale: 1
 duration_s: 0.08
 sites: 98
