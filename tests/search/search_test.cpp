@@ -434,7 +434,14 @@ TEST(Search, AReplacedUpperNodeHandsOverNoBlockOfAUserThatItHasEnded) {
   expect_none_fails("replaced-node-has-ended-a-clones-user.yaml", 0, 1);
 }
 
-TEST(Search, ACrashInAWideSurgeMakesNoSlotLate) { expect_none_fails("crash-in-a-wide-surge.yaml", 0, 24); }
+constexpr int kWideSurges = 4;
+class ACrashInAWideSurge : public testing::TestWithParam<int> {};
+
+TEST_P(ACrashInAWideSurge, MakesNoSlotLate) {
+  expect_none_fails("crash-in-a-wide-surge.yaml", GetParam(), kWideSurges);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ACrashInAWideSurge, testing::Range(0, 24, kWideSurges));
 
 TEST(Search, ACrashInASurgeBothWaysMakesNoSlotLate) {
   expect_open("T2", "crash-in-a-surge-both-ways.yaml", "broke on_time, with a crash");
