@@ -50,6 +50,16 @@ A part is a parcel, and a datagram is filled with the parts of any sites that go
 - A part that fails its check is found only in the job. The owner then withholds its `Done`, so the standby asks for the slot and sends it.
 - A false size stops the job before the string's last byte, and the open message is spoilt. The site never has that carrier whole.
 
+## A stated size that is false
+
+A model found by reading that a sender with a key could book work that it never brought. A part of one byte could state 275 blocks and 384 KiB on any carrier. Its job ended at once and was measured as whole, which lowered the host's cost scale, so other sites could be over-admitted. No release had this.
+
+- A job is now measured only if all of its carriers were encoded. Counting it as one that is not whole would stop the fall too, but its booked time would still weigh in the mean, and would pass for evidence on a host that has just started.
+- A stated size is cut to what the carrier's PRBs and layers hold at 256QAM, plus the bytes that came, and to a block for every 10 of those. A true size is never cut, and a false one still fails in its job. A sender can still book a full carrier for nothing, as it could with valid blocks.
+- An uplink job does not have the fault, by reading. One that finds a damaged run has done no task, and is not measured.
+
+Both `StatedSizes` tests failed before the change: false sizes counted as 57 us of measured work, and two carriers booked 198 us where they hold under 34.
+
 ## The standby
 
 It asks with `Resubmit` once the owner is a suspect, or 120 us before it would cover if no `Done` has come. The upper node keeps a slot's bytes until the slot starts, and answers once.

@@ -2,8 +2,11 @@
 #include <gmock/gmock.h>
 
 #include "node/seal.h"
+#include "protocol/bit_sequence.h"
 #include "protocol/pdsch_wire.h"
 #include "server/downlink/submitted_blocks.h"
+#include "server/jobs.h"
+#include "server/shard.h"
 #include "server/small_pool.h"
 #include "support/submission_parts.h"
 
@@ -161,6 +164,62 @@ TEST_P(Submissions, OfAFalseSizeBlankTheirOwnCarrierAlone) {
   EXPECT_EQ(std::ranges::count(cell.aired, 0, &fake::Cell::Aired::carrier), 1);
   EXPECT_EQ(std::ranges::count(cell.aired, 1, &fake::Cell::Aired::carrier), 1 + lies.size());
   EXPECT_EQ(stage.counter(kOwner, Counter::bad_messages), lies.size());
+}
+
+/// The owner's shard by itself, so that its books can be read.
+class StatedSizes : public Submissions {
+ protected:
+  struct Work {
+    Nanos booked = 0;
+    Nanos measured = 0;  ///< by the table, of the jobs that the cost scale rests on
+  };
+
+  /// Hands it what the owner got, with that size in each part.
+  Work work_for(std::optional<protocol::EncodedSize> size) {
+    fake::Host host;
+    Shared shared(stage.settings, kOwner, host);
+    const auto shard = make_shard(stage.settings, 0, host, shared);
+    const auto phy = phy::make_phy(stage.settings.phy);
+    Work work;
+    auto next = arrivals.begin();
+    for (Nanos now = fake::Stage::kStart; now < slot_end(kAired); now += micros(5)) {
+      for (; next != arrivals.end() && next->first <= now; ++next) {
+        fake::Packet packet = next->second;
+        fake::change_parts(MutableBytes(packet.bytes).subspan(node::kEnvelopeBytes),
+                           [&](SubmissionPart& part) { part.size = size.value_or(part.size); });
+        shard->on_datagram({packet.envelope, packet.messages(), now}, now);
+      }
+      shard->on_time(now);
+      for (const node::Job* job : host.jobs) work.booked += static_cast<const ServerJob*>(job)->by_table;
+      host.run_jobs(*shard, *phy, now);
+    }
+    work.measured = shared.books.cores.by_table;
+    return work;
+  }
+
+  void SetUp() override {
+    stage.on_arrival = [this](const fake::Packet& packet, NodeId to) {
+      if (to == kOwner && packet.envelope.shard == 0) arrivals.emplace_back(stage.now(), packet);
+    };
+    ASSERT_EQ(aired(), right);
+  }
+
+  std::vector<std::pair<Nanos, fake::Packet>> arrivals;
+};
+INSTANTIATE_TEST_SUITE_P(Pools, StatedSizes, testing::Values(Shape{}));
+
+TEST_P(StatedSizes, ThatAreFalseSayNothingOfTheHostsSpeed) {
+  EXPECT_GT(work_for(std::nullopt).measured, 0);
+  const Work lie = work_for({{.blocks = 100, .bytes = 40'000}});
+  EXPECT_GT(lie.booked, 0);
+  EXPECT_EQ(lie.measured, 0);
+}
+
+TEST_P(StatedSizes, BookNoMoreThanTheirCarriersHold) {
+  const Work most = work_for({{.blocks = 1, .bytes = protocol::BitSequence::kMaxTotal}});
+  EXPECT_GT(most.booked, 0);
+  // One layer holds 46 kB, and the two carriers brought under 40 kB that could have been descriptors.
+  EXPECT_LT(most.booked, phy::encode_cost(2, 2 * 46'000 + 40'000));
 }
 
 class DusSubmissions : public Submissions {};
