@@ -62,6 +62,14 @@ A frame that waits in a server's ring has no time stamp, so that wait is not put
 - A server's 85 MB of mbufs made its start about 140 ms longer. Making the huge pages before the small ones are faulted in takes 50 ms in place of 120. A restart under `ranpool run` still took about 500 ms on that host.
 - DPDK before 22.11.7, 23.11.3 and 24.11 overflows an array in this mode, so the launcher refuses it. The second of those is from its release notes, and the first is inferred from the date. Only 22.11.11 was run.
 
+## Two faults of the rig's card
+
+A model found both by reading. Only `fronthaul.driver=card` had them, and no release did.
+
+- **A checked frame could be written over.** A frame's lap lay in front of it, and was written first. If a sender stalled just then, an old descriptor for that place found the new lap and the old frame, which passed its check and changed afterwards. `Card.AFrameWhosePlaceAStalledSenderHasTakenIsNotLent` showed it.
+  The lap now travels in the descriptor, so no byte that a sender may be writing is believed. Writing the lap last would have left the case of a payload that happens to look like it.
+- **A dead server's pins stayed until it started again,** so several kills could have pinned all of a sender's memory. The launcher now clears them when it collects the process. A paused server keeps its pins, as it must. So does an outside program until its next start, since the launcher does not see it end.
+
 ## Not built
 
 - **Encoding into the mbufs** (`Host::frame`). A datagram is sealed and then streamed out of the first cache, which takes 0.6 us. That is the most that it could save.

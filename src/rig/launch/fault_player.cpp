@@ -94,7 +94,7 @@ void FaultPlayer::revive(Member& member, std::size_t fault) {
   }
   if (control.start_at == kNever) return;
   // The last life must be gone before the next touches what survives it.
-  member.reap(false);
+  fleet_->reap(member);
   if (!spawned && !member.has_process()) {
     reboots_.finish(member.id());
     member.spawn(fleet_->memory());

@@ -41,7 +41,8 @@ class Member {
     return CoreKeeper::Process{child_->pid(), &command_.cpus, id_.kind() == NodeKind::kServer};
   }
   /// Collects a process that has ended, and throws if that was not by `kill`. Lets an outside program in.
-  void reap(bool wait);
+  /// Returns whether it has collected one.
+  bool reap(bool wait);
 
  private:
   NodeId id_;
@@ -73,6 +74,8 @@ class Fleet {
     return memory_.control(member.id()).started == member.life();
   }
 
+  /// As Member::reap, and frees the frames that the process had kept.
+  void reap(Member& member);
   void reap();
   void kill_all();
 

@@ -115,7 +115,7 @@ bool Forwarder::read_wire() {
     if (std::exchange(stamp, arrival.time) != arrival.time)
       now = fabric_->in_order(port_.uplink, timebase_.at(stamp));
     earliest = std::min(earliest, stamp);
-    route({arrival.packet, Held::In::kWire, arrival.frame.offset}, now);
+    route({arrival.packet, Held::In::kWire, arrival.frame.offset, arrival.frame.lap}, now);
   }
   port_.stats.add(router_.take_stats(), now);
   note_delay(timebase_.at(earliest), timebase_.now());
@@ -199,7 +199,7 @@ void Forwarder::send(const InFlight& flight) {
   if (const auto queue = wire_ ? fabric_->wire->queue_of(flight.to, flight.shard) : std::nullopt) {
     if (packet.in != Held::In::kWire) return wire_->copy(*queue, packet.bytes);
     const auto length = static_cast<std::uint32_t>(live::kEthernetHeaderBytes + packet.bytes.size());
-    wire_->pass(*queue, {.length = length, .offset = packet.place});
+    wire_->pass(*queue, {.lap = packet.lap, .length = length, .offset = packet.place});
   } else if (const auto destination = fabric_->routes.direct(flight.to);
              destination != live::Routes::kNowhere) {
     sender_.add(destination, packet.bytes);

@@ -31,6 +31,7 @@ class Forwarder {
     Bytes bytes;
     In in = In::kWire;
     std::uint32_t place = 0;  ///< the frame's offset, the store's buffer, or the number of the copy
+    Segments::Lap lap = 0;    ///< the frame's
   };
   /// A packet on its way to one receiver.
   struct InFlight {

@@ -76,7 +76,7 @@ void WireSide::discard() {
 
 void WireSide::pass(std::size_t queue, const Frame& frame) {
   if (sinks_[queue].unsent.empty()) waiting_.push_back(queue);
-  sinks_[queue].unsent.push_back({.length = frame.length, .offset = frame.offset});
+  sinks_[queue].unsent.push_back({.lap = frame.lap, .length = frame.length, .offset = frame.offset});
 }
 
 void WireSide::copy(std::size_t queue, Bytes packet) {

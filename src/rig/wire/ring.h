@@ -10,7 +10,7 @@ namespace ranpool::rig {
 /// Where a frame lies in the wire's memory. The layout is memif's.
 struct Frame {
   std::uint16_t flags = 0;
-  std::uint16_t region = 0;
+  std::uint16_t lap = 0;  ///< of its segment when it was written. In DPDK's rings this is the region
   std::uint32_t length = 0;
   std::uint32_t offset = 0;
   /// The low bits of the wall time at which it was put in the ring. DPDK leaves it alone.
