@@ -123,6 +123,67 @@ TEST_P(Layers, EachSymbolAndItsSinrComeBackInPlace) {
   }
 }
 
+/// Scales each value by `gain(subcarrier)`, which leaves its place alone. No data may be beside pilots.
+template <class Gain>
+void weigh(const PuschPdu& pdu, Planes& planes, Gain gain) {
+  for (int plane = 0; plane < 3; ++plane) {
+    for (int at = 0; at < values_of(pdu); ++at) {
+      std::int16_t& value = planes.values[plane * planes.stride + at];
+      value = static_cast<std::int16_t>(gain(at / pdu.nr_of_layers % pdu.subcarriers()) * value);
+    }
+  }
+}
+
+TEST_P(Layers, ASpursSubcarrierSaysNothingAndCostsItsNeighboursNothing) {
+  struct Spur {
+    int first;
+    int count;
+    /// Some, if only one antenna showed it.
+    float left;
+  };
+  Random random(5);
+  for (const PuschPdu& pdu : shapes()) {
+    if (pdu.qam_mod_order != 4 || pdu.rb_size != 5 || pdu.has_data_beside_pilots()) continue;
+    for (const Spur& spur : {Spur{0, 1, 0}, {5, 1, 0}, {18, 1, 0.3F}, {27, 2, 0}, {59, 1, 0.3F}}) {
+      const auto is_hit = [&](int subcarrier) {
+        return subcarrier >= spur.first && subcarrier < spur.first + spur.count;
+      };
+      Planes sent = draw_points(pdu, random);
+      weigh(pdu, sent, [&](int subcarrier) { return is_hit(subcarrier) ? spur.left : 1; });
+      const Planes got = read(pdu, write(pdu, sent, 5), 5, 37);
+      const int row = pdu.subcarriers() * pdu.nr_of_layers;
+      for (int first = 0; first < row; ++first) {
+        // Over the slot, since a spur's neighbours have one report for both halves.
+        float sent_steps = 0;
+        float got_steps = 0;
+        int loudest = 0;
+        for (int at = first; at < values_of(pdu); at += row) {
+          sent_steps += sent.step(at);
+          got_steps += got.step(at);
+          loudest = std::max({loudest, std::abs(got.values[at]), std::abs(got.values[got.stride + at])});
+        }
+        if (is_hit(first / pdu.nr_of_layers)) {
+          EXPECT_EQ(got_steps, 0) << name_of(pdu) << ", value " << first;
+          EXPECT_EQ(loudest, 0) << name_of(pdu) << ", value " << first;
+        } else {
+          EXPECT_NEAR(got_steps / sent_steps, 1, 0.05) << name_of(pdu) << ", value " << first;
+        }
+      }
+    }
+  }
+}
+
+TEST_P(Layers, TheSlopeOfAFadeIsNotErased) {
+  Random random(6);
+  PuschPdu pdu;
+  pdu.qam_mod_order = 8;
+  pdu.rb_size = 1;
+  Planes sent = draw_points(pdu, random);
+  weigh(pdu, sent, [](int subcarrier) { return std::exp2(1 - 0.8F * std::abs(subcarrier - 5.5F)); });
+  const Planes got = read(pdu, write(pdu, sent, 7), 7, 37);
+  for (int at = 0; at < values_of(pdu); ++at) EXPECT_GT(got.step(at), 0) << at;
+}
+
 TEST_P(Layers, EveryByteIsWrittenAndNoneBeyond) {
   Random random(2);
   for (const PuschPdu& pdu : shapes()) {
