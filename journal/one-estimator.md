@@ -102,7 +102,7 @@ Decibels lost against 0.7.1, by `bench_phy_tables` on the same seeds:
 
 `fading`, `shapes` and `antennas` with AVX-512 are from just before the look at the empty subcarriers. With 3,000 blocks, chance alone moved points by 0.2 either way. `conformance` holds.
 
-The loss at the radio is a spur on 2 PRBs, at 0.5 to 1.05 dB, and a neighbour at 0.17. The prototype had the same with its own estimators, so it comes with [equalised layers](equalised-layers.md). One yardstick, a blanked subcarrier on 2 PRBs, reads 2.1 dB worse. It fails 12.5% of its blocks at 24 dB in both builds, so no SNR gives it 10%.
+The loss at the radio was a spur on 2 PRBs, at 0.5 to 1.05 dB, and a neighbour at 0.17. The prototype had the same with its own estimators, so it came with equalised layers. Those [now lose](equalised-layers.md#spurs-and-neighbours) 0.03 and 0.09. One yardstick, a blanked subcarrier on 2 PRBs, reads 2.1 dB worse. It fails 12.5% of its blocks at 24 dB in both builds, so no SNR gives it 10%.
 
 ## What lost, and what was not built
 

@@ -184,6 +184,22 @@ TEST_P(Layers, TheSlopeOfAFadeIsNotErased) {
   for (int at = 0; at < values_of(pdu); ++at) EXPECT_GT(got.step(at), 0) << at;
 }
 
+TEST_P(Layers, AJammedPrbsSymbolsAreNotCutOff) {
+  Random random(7);
+  PuschPdu pdu;
+  pdu.qam_mod_order = 4;
+  pdu.rb_size = 5;
+  Planes sent = draw_points(pdu, random);
+  // Noise throws them three times as far out as the outermost level.
+  for (int at = 0; at < values_of(pdu); ++at) {
+    if (at % pdu.subcarriers() >= kSubcarriersPerPrb) continue;
+    sent.values[2 * sent.stride + at] = 10;
+    sent.values[at] = 45;
+  }
+  const Planes got = read(pdu, write(pdu, sent, 5), 5, 37);
+  for (int at = 0; at < values_of(pdu); at += pdu.subcarriers()) EXPECT_NEAR(got.values[at], 45, 4) << at;
+}
+
 TEST_P(Layers, EveryByteIsWrittenAndNoneBeyond) {
   Random random(2);
   for (const PuschPdu& pdu : shapes()) {
