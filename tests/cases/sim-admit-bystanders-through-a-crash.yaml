@@ -1,5 +1,6 @@
 # The busy hour at about 80% of the size that is carried. An eighth of the sites surge fivefold, and a server dies meanwhile.
 # The aim is under 5% of their attempts refused, which some seeds miss. 0.7.1 refuses over 20%.
+# Seeds 1 to 6 gave 3.2%, 5.3%, 6.5%, 8.2%, 6.2% and 3.4%. So the limit of 8% holds on the two that are played, and not on every seed.
 # seeds: 1 to 2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time

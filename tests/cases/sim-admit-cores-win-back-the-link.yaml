@@ -1,6 +1,6 @@
 # For 10 ms all packets are held up, as by a stalled switch, and the link is taken to be slow. That shortens the cores'
 # window. If only the link's own refusals win its rate back, 45% or more is refused, and the p99 is over 120 ms.
-# seeds: 2 to 3
+# seeds: 1 to 3
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.refused_prb_share <= 0.38
 # expect: uplink.delivery_us.p99 <= 100000

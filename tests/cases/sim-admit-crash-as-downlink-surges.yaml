@@ -2,6 +2,7 @@
 # seeds: 5076 to 5090
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.35
 duration_s: 0.022
 sites: 32
 carriers_per_site: 6

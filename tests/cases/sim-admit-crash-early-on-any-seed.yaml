@@ -3,6 +3,7 @@
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: surges[0].on_time_share >= 0.999
 # expect: downlink.blank_share <= 0.05
+# expect: uplink.refused_prb_share >= 0.2
 duration_s: 0.07
 sites: 120
 pool: {servers: 3, cores_per_server: 8}

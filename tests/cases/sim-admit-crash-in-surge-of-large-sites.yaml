@@ -1,6 +1,7 @@
 # Sites of 12 carriers surge both ways at a small MTU, and one of three servers dies (search seed 6400719).
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.3
 seed: 6400719
 duration_s: 0.05
 sites: 15

@@ -2,6 +2,7 @@
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 # expect: uplink.delivered_mbps >= 100 and stuck_users.count == 0
+# expect: uplink.refused_prb_share >= 0.45
 # seeds: 1401 to 1408
 seed: 1401
 duration_s: 0.2

@@ -1,6 +1,7 @@
 # FDD and TDD carriers surge both ways on three small servers, whose work is nearly all packets (after search seed 73100374).
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.45
 seed: 73100374
 duration_s: 0.05
 carrier: {prbs: 162, users: 16, antennas: 4, scs_khz: 15, ul_layers: 4, dl_layers: 4, block_check: crc, tdd: DDDSU}

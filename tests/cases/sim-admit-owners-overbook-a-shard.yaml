@@ -3,6 +3,7 @@
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 # expect: uplink.delivered_mbps >= 4000
+# expect: uplink.refused_prb_share >= 0.35
 duration_s: 0.03
 sites: 20
 carriers_per_site: 12

@@ -3,6 +3,7 @@
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 # expect: stuck_users.count == 0
+# expect: uplink.refused_prb_share >= 0.55
 duration_s: 0.03
 sites: 8
 carrier: {users: 16, antennas: 4, tdd: DDDDDDDSUU}

@@ -1,6 +1,7 @@
 # 42 sites to a core surge at once, and their plans alone put the shards behind (after search seed 7301915).
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.4
 seed: 7301915
 duration_s: 0.024
 sites: 500

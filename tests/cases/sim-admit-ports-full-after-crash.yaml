@@ -2,6 +2,7 @@
 # seeds: 1 to 3
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.35
 duration_s: 0.025
 sites: 75
 carrier: {users: 4}

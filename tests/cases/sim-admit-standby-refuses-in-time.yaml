@@ -1,6 +1,7 @@
 # A one-core standby 30 km from its sites refuses most of a dead owner's surge. Each refusal must reach its site within the slot.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.45
 # seeds: 1 to 4
 duration_s: 0.05
 sites: 75

@@ -1,6 +1,7 @@
 # Most sites surge to full load both ways, and a server is away for 9 ms from the surge's first slot (search seed 920237).
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.45
 seed: 920237
 duration_s: 0.05
 sites: 39

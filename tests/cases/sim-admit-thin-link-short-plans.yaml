@@ -1,6 +1,7 @@
 # After a surge on a very thin link, the plans alone must not book all of it.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: stuck_users.count == 0 and drained
+# expect: uplink.refused_prb_share >= 0.55
 seed: 1
 duration_s: 0.1
 sites: 8

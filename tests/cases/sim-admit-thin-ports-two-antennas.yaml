@@ -3,6 +3,7 @@
 # seeds: 98 to 98
 # seeds: 1 to 60
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
+# expect: uplink.refused_prb_share >= 0.5
 # expect: promises.on_time
 carrier: {antennas: 2}
 harq: {deadline_us: 1400}

@@ -2,6 +2,7 @@
 # seeds: 88 to 95
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.35
 duration_s: 0.15
 simulation: {phy: modelled}
 sites: 2

@@ -1,6 +1,7 @@
 # Three surges overlap on a slow decoder, and a server is away for 1.3 ms (search seed 141500410).
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.15
 seed: 141500410
 duration_s: 0.03
 sites: 2

@@ -1,6 +1,7 @@
 # A 10 Gbit/s port falls to 1. That is an overload, so 99.9% of admitted slots must stay on time.
 # open bug: T4
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
+# expect: uplink.refused_prb_share >= 0.5
 # expect: uplink.on_time_share >= 0.999
 duration_s: 1
 sites: 12

@@ -1,6 +1,7 @@
 # A link of 25 Gbit/s falls to 2.5 for good, and four sites burst every 150 ms. Only the first burst may find the fall out.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: sum(timeline.missed_slots[15:]) <= 0.001 * uplink.slots_admitted
+# expect: uplink.refused_prb_share >= 0.35
 duration_s: 0.6
 sites: 12
 carriers_per_site: 2

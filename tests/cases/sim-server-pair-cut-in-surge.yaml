@@ -1,6 +1,7 @@
 # A surge fills the link, and two servers are cut from the other two. The fronthaul is whole, so grants must stay within it.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: fronthaul.dropped == 0
+# expect: uplink.refused_prb_share >= 0.35
 duration_s: 0.28
 sites: 12
 carriers_per_site: 1

@@ -3,6 +3,7 @@
 # expect: surges[0].on_time_share >= 0.999
 # expect: fronthaul.dropped == 0
 # expect: surges[0].bystander_refused_share <= 0.02
+# expect: uplink.refused_prb_share >= 0.15
 seed: 77001
 duration_s: 0.15
 pool: {servers: 11, cores_per_server: 3}

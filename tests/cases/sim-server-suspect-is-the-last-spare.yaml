@@ -1,6 +1,7 @@
 # One of three servers dies in a surge of the downlink, and the other two then briefly suspect each other (search seed 62100568).
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
+# expect: uplink.refused_prb_share >= 0.25
 seed: 62100568
 duration_s: 0.03
 sites: 125

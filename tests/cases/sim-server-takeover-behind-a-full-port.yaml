@@ -2,6 +2,7 @@
 # open bug: T3
 # seeds: 1 to 8
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
+# expect: uplink.refused_prb_share >= 0.35
 # expect: failovers[0].reassign_us <= 300
 duration_s: 0.012
 sites: 30

@@ -2,6 +2,7 @@
 # seeds: 403 to 426
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: failovers[0].reassign_us <= 300
+# expect: uplink.refused_prb_share >= 0.5
 duration_s: 0.05
 sites: 30
 pool: {servers: 3, cores_per_server: 8}

@@ -1,6 +1,7 @@
 # The busiest server of a full pool dies 16 ms into a surge. Its work must be reassigned in 300 us.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: failovers[0].reassign_us <= 300
+# expect: uplink.refused_prb_share >= 0.25
 seed: 402
 duration_s: 0.07
 sites: 120

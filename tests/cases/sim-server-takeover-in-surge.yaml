@@ -2,6 +2,7 @@
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: failovers[0].reassign_us <= 300
 # expect: failovers[0].soft_buffers_kept == failovers[0].soft_buffers
+# expect: uplink.refused_prb_share >= 0.2
 seed: 11
 duration_s: 0.05
 sites: 120
