@@ -259,7 +259,7 @@ A second model, which wrote none of these changes, judged those from 881661f1 to
 | `WhatOtherCoresReadIsVerifiedAndHandedInOnce` | As strict: the same assertions, and still 20 reads by other cores. Readers and the node meet less often in a second, so it is a milder hunt for races |
 | `DatagramsThatAServerKeepsAreNeverOverwritten` | As strict about overwriting. That the kept ones are the first was no promise |
 | `AfterAStallDatagramsComeBeforeTheTimerAndTheDelayIsRecorded` | As strict. It waits for the kernel's stamps where it slept |
-| `Piece.HasAPlaceOnlyInItsOwnSection` | Gone with `place_in`, which only tests used. `GiveSilenceIfAnyBitThatPlacesTheSamplesIsWrong` is stricter on the code that servers run |
+| `Piece.HasAPlaceOnlyInItsOwnSection` | Gone with `place_in`, which only tests used. A stricter test of the code that servers ran took its place. That one [went with the U-plane headers](#the-changes-since-e7662d50) that it damaged, and `SealedRun.*` and `Runs.RefuseWhatIsNoPartOfTheSection` now hold its subject |
 | `NameTheMtuAndTheOneSiteThatNoSizeHelps`, `AHeadingIsReadAsItIsMeant` | As strict |
 | `sim-admit-crash-in-tdd-surge-both-ways`, `LossyServer.IsLeftByItsSites`, `Gmac.IsAesGcmWithNothingToEncrypt` | Stricter: two lost their marks, and one tries two more implementations |
 | The checker's excuses | As strict. An impairment that names nodes excuses less than one that does not |
@@ -510,3 +510,47 @@ This is a second model's verdict. It wrote none of the changes, and read every t
 | `PlantedBugs/confirm_unsynced` | Its search starts at seed 492. With that bug the inquiry now mostly refuses the ledger, so its own symptom came in 1 of 600 schedules, and in 7 of 120 before. The demand is the same |
 | `faults.site_with_a_congested_link_blames_no_server` | Stretched three times as far, with the link's rate and the wait scaled to match |
 | `operate.Guards.MetricsGiveTheVersion...`, `clock_steps.*`, `launch.RunTest.NodesStartedByHand...` | They give the command in the store's folder, or give `pool init` |
+
+## The changes since e7662d50
+
+A second model, which wrote none of these changes, read them. It found the checkers no kinder, and the tests as strict or stricter but for the objections below.
+
+### Objections
+
+| test | objection | now |
+| --- | --- | --- |
+| `Search.ACrashInASurgeOfSlowBlocks...`, marked as T2 | It moved 56 seeds on, so its old 24 seeds, which now pass, went unplayed | `ACrashAmongSlowBlocks.*` demands that the first 8 pass. **The other 16 stay unplayed in CI**, since a seed takes about 7 CPU-seconds. All 24 passed once by hand |
+| Both `Runs.GiveSilenceIf...`, deleted with the U-plane headers in a run | Nothing showed that an authentic but malformed run is refused | `SealedRun.*` tries short bytes, extra bytes and every width |
+| `WireTest.ADeadServerSwallows...`, deleted with `Ring::set_connected` | No unit test had a server without a link | It is back as a test of `WireSide` |
+| `WireSide.ThreadsThatFillOneRing...`, new | A lost frame made it hang | It fails after the usual patience |
+| `sim-admit-bystanders-through-a-crash`, new | Its two seeds meet 8%, but one of six gave 8.2% | The file says so |
+| `sim-admit-cores-win-back-the-link`, new | It skipped seed 1 without a reason | It plays it |
+| The older cases of overloads and surges | Lower prices lighten them, and few demanded a refusal | See below |
+
+### Whether the overloads are still overloads
+
+Each such case was simulated on one seed with 0.7.1 and with 56c3924f. In 39 of them the share of refused PRBs is within 9 points of 0.7.1's, since a deep overload stays one. Two of those demanded refusals already. The other 37 now demand a little over half of what they showed, on every seed that they play. `sim-admit-downlink-floods-switch` overloads only the downlink, so its demand is for blank slots.
+
+Two cases had ceased to be overloads. Their cores are now slowed, they demand refusals, and they keep all their old limits.
+
+| case | PRBs refused in the surge by 0.7.1 | with the new prices | slowed |
+| --- | --- | --- | --- |
+| `sim-server-stadium-wide-link` | 7.0% | 0.4% | 7.3% at a slowdown of 1.7 |
+| `sim-server-surge-default-servers` | 10.4% | 0.01% | 16.1% at 1.5, where 1.3 refuses almost nothing |
+
+In 0.7.1 their refusals began at the link and the ports, and they now begin at the cores.
+
+### The rest
+
+| test | change |
+| --- | --- |
+| `UpgradeOfState.TheOnlyCopies...`, `UpgradeOfCursors.*` | They wait until the sites have joined and have no unsafe user, before they stop the pool. A site that is stopped sooner rightly exits with 1. The assertions are the same |
+| `Search.ACrashInAWideSurge...` | It lost T2's mark, and plays the same 24 seeds in six tests. Why they pass was not traced |
+| `sim-admit-thin-ports-two-antennas`, marked as T18 | It keeps seeds 1 to 60 and adds 98, the only one of 180 that shows the bug |
+| `EveryAcknowledgedBlock...` in `growth_test.cpp` | Its fake store now ends at the last version, where it stayed at a drawn one. No assertion changed |
+| `Gmac.IsAesGcmWithNothingToEncrypt` | It is split in two, and tries 6,000 more lengths and alignments |
+| `phy.Tracker.*`, `server.ThirdCopy`, the decoder's `GivesTheSameAnswerOnEveryTarget...` | They try more: 12 receivers for 8, equalised layers, and wide blocks |
+| `inventory_test.cpp` | It no longer demands that two uplink layers are refused with `radio.combining: radio`, which now carries them |
+| `test_scenario_keys.py` | It leaves `fronthaul.driver` to a live test, since a simulation has no driver |
+| `rig_explains_blank` and `rig_explains_miss` in the checker | They follow the new windows, and excuse no more |
+| The tests of submissions, framing, captures, kept samples, spools and faulty sites | They follow changed interfaces, with the same demands |
