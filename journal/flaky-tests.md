@@ -38,6 +38,11 @@
 
 These were not played under `stall.py`, so the stall that each now bears is by arithmetic: four or five times the old one.
 
+## A site that had not joined
+
+`UpgradeOfCursors` failed once in CI, since a site exited with 1. The test stopped all nodes as soon as the history had every block. By the times in its log, that site stopped at once, which only one that is still joining does. Such a site cannot know its third copies to be synced, so the status was right.
+The test now waits until both sites have joined and have no unsafe user. The failure was not reproduced, in 60 plays on two busy CPUs or in 6 with that site paused, so the cause is known only by reading.
+
 ## Marks that need a bug to show
 
 A marked simulation fails when its seed stops showing the bug, and today's changes of timing did that to two. The open schedules of T2 now search 24 seeds.

@@ -18,7 +18,7 @@ check from about 8% of such a server to under 3%, by the table. That library is 
 portable one, and a test holds both to the same tags at every length up to 1,200 bytes and a spread beyond.
 
 **Without AVX-512** that library multiplies 128 bits at a time, and the check took up to 17% of a server. Zen 3 and Intel's processors without AVX-512 can multiply 256, so `avx2_gmac.cpp` does, with three
-multiplications a vector and one reduction in 512 bytes. Median nanoseconds for one warm tag, by turns in one process on a loaded Emerald Rapids virtual machine. [Live on Zen 3](roofline.md) it saves 8% of a busy server.
+multiplications a vector and one reduction in 512 bytes. Median nanoseconds for one warm tag, by turns in one process on a loaded Emerald Rapids virtual machine. [Live on Zen 3](roofline-of-0.7.md) it saves 8% of a busy server.
 
 | bytes | 101 | 500 | 1,470 | 8,950 |
 | --- | --- | --- | --- | --- |
@@ -119,7 +119,7 @@ Nanoseconds for a datagram of 100 bytes, from `bench_node` with warm caches. Eac
 
 `paths/aegis.patch` replaces GMAC by AEGISMAC-128X2. GMAC takes 7% of a busy server on Zen 3, which multiplies without carries slowly and does AES rounds quickly.
 
-Live there, sealing and checking took 6.2 to 6.8 us a busy carrier-slot with GMAC, and 2.6 to 2.9 with AEGIS, in six runs of each by turns. The second build also received 5 kB less, which is about 0.2 us of that (est). [The roofline](roofline.md#a-second-attempt) has the runs.
+Live there, sealing and checking took 6.2 to 6.8 us a busy carrier-slot with GMAC, and 2.6 to 2.9 with AEGIS, in six runs of each by turns. The second build also received 5 kB less, which is about 0.2 us of that (est). [The roofline](roofline-of-0.7.md#a-second-attempt) has the runs.
 
 **With AVX-512 it gains nothing.** These are nanoseconds for one warm tag, over three medians by turns on a loaded Emerald Rapids. At about 11 datagrams a carrier-slot that is a loss of about 0.6 us there (est), less what GMAC's 1 kB of tables a key cost when cold. No live run on such a host was made.
 

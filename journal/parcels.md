@@ -1,6 +1,6 @@
 # Samples that are checked by whoever reads them
 
-**Problem.** In 0.7.1 a shard checked every byte of every datagram of samples, on both servers of a pair, and then copied the samples out from between O-RAN's headers. That was [about 10 us of a carrier-slot](roofline.md#where-the-time-goes) on Zen 3, on the one core that has the shard, and just when a slot's decoding should begin. The standby decodes under 1% of what it checked.
+**Problem.** In 0.7.1 a shard checked every byte of every datagram of samples, on both servers of a pair, and then copied the samples out from between O-RAN's headers. That was [about 10 us of a carrier-slot](roofline-of-0.7.md#where-the-time-goes) on Zen 3, on the one core that has the shard, and just when a slot's decoding should begin. The standby decodes under 1% of what it checked.
 
 **Design.** A block's samples travel in *runs*, with no header between them (`fronthaul/uplane.h`). Each run is a *parcel*: it has a tag of its own, and the datagram's tag covers only the head, which lists the runs and their tags (`node/parcels.h`).
 A shard checks the head, and keeps a hold on the frame. The decoding job checks each run as it gathers it, on whichever core it runs. A standby checks a run only if it hedges the block, or keeps it as soft state.

@@ -1,148 +1,127 @@
 # The roofline of a carrier-slot
 
-**Problem.** A carrier-slot of `busy-hour.yaml` cost 0.6.0 about 50 us on Zen 5 and 80 on Zen 3, and the floor is about 9 on Zen 5. The aim was 0.55 of that cost at two carriers a core on DPDK, and 0.75 for `capacity.yaml`.
-This entry is about the cost outside the PHY. Floors are arithmetic, and (est) marks an estimate.
+Carriers a core = the share of the cores that can be used x 500 us / the cost of a carrier-slot.
 
-**Result. Both aims were missed by far.** These are four pairs of live runs of 3 s, by turns at true time on a noisy 32-vCPU Zen 3 virtual machine, with a fresh seed for each pair.
-The new build is be579079, which has the faster PHY too, with the rig's change below. No host with AVX-512 was quiet enough for such runs.
+**Problem.** In 0.7.1 a carrier-slot of `busy-hour.yaml` cost about 44 us on Zen 5 and 65 to 80 on Zen 3, against floors of about 8 and 16. The pool refused with its cores half idle. The aims were 0.55 of that cost, and twice the carriers with the cores 65% busy. [An earlier entry](roofline-of-0.7.md) has the attempts before this one.
 
-| on DPDK | 0.6.0, us | new, us | ratio |
+**Result.** The pool carries 4, 5 and 5 carriers a core where 0.7.1 carries 2, 2 and 3. A carrier-slot costs 0.60 to 0.76 of 0.7.1's, and the cores are about 45% busy at the largest carried size. **So the aims for the cost and for the cores were missed, and the carriers doubled on two seeds of three.**
+**Some of the saving is moved, not made.** With [zero-copy memif](zero-copy.md) the rig's switch copies the frames, which was 8 us of a server's 76 on Emerald Rapids. A server with a real card never paid for that. Of the 17 to 33 us that are saved, perhaps a third is this (est).
+
+Models measured all of this on virtual machines. Floors are arithmetic, and (est) marks an estimate.
+
+## By turns with 0.7.1
+
+These are live runs of 3 s at true time on 4 servers of 3 cores, on otherwise idle 32-vCPU AMD EPYCs without AVX-512. Each cell has three seeds. The sweep and the peak cells played 64a3226b, and the rest 56c3924f. `ranpool doctor` saw 0.1 to 0.6 stalls of over 300 us a second on a core in the former, and 0.3 to 2.4 in the latter.
+
+| carriers a core | 0.7.1: carried | us | refused, % | now: carried | us | refused, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 3 | 71, 70, 67 | 1, 2, 1 | | | |
+| 3 | 1 | 75, 73, 67 | 34, 18, 7 | 3 | 49, 53, 49 | 0, 0, 0 |
+| 4 | 0 | 65, 65, 63 | 49, 43, 41 | 3 | 56, 49, 45 | 3, 1, 0 |
+| 5 | | | | 2 | 53, 46, 44 | 19, 7, 3 |
+| 6 | | | | 0 | 46, 43, 45 | 39, 11, 25 |
+
+With `fronthaul.driver=card` it also carried 4, 5 and 5, and 4 a core cost 50, 46 and 42 us. The prototype that this work began from carried 4, 5 and 3 on another such host, where 0.7.1 carried 3, 2 and 3, at 0.82 to 0.95 of the cost at 3 a core.
+
+| load | 0.7.1, us | now, us | ratio | aim | |
+| --- | --- | --- | --- | --- | --- |
+| Busy hour, 2 a core | 79, 82, 75 | 57, 49, 57 | 0.72, 0.60, 0.76 | 0.55 | |
+| The same on real UDP packets | 120, 128, 115 | 103, 94, 99 | 0.86, 0.74, 0.86 | 0.7 | Carried three times, against none |
+| TDL-A30 at 10 Hz, 2 a core | 78, 73, 71 | 55, 48, 54 | 0.71, 0.66, 0.76 | 0.65 | 0.7.1 refused 8 to 25%, and this none |
+| Two layers each way, 2 a core | 99, 96, 92 | 90, 72, 86 | 0.91, 0.75, 0.93 | 0.65 | 38 to 45% refused, against 3 to 25% now |
+| `capacity.yaml` on DPDK, 12 a core | 28, 28, 26 | 28, 25, 26 | 1.00, 0.87, 0.99 | 0.65 | Each was carried once. **No gain** |
+| `peak-cells.yaml` | 209, 224, 194 | 169, 170, 163 | 0.81, 0.76, 0.84 | 0.65 | Neither keeps promise 5. See below |
+
+An overloaded pool does less for its time, so a row with many refusals flatters the side that refuses.
+
+- **Through a kill at the peak,** 0.7.1 carried 2 a core three times, and this 3. That is 1.5 times, against an aim of 2. One run at 4 a core had only 98.0% of its slots on time, and was not traced.
+- **Peak cells** deliver 786, 1,237 and 1,043 Mbit/s against 614, 330 and 667, and blank 8 to 10% of the downlink against 41 to 53%. But **only 87 to 92% of their slots are on time, against 95 to 99%.** That counts rig-late slots, and was not traced.
+- **Equalised layers** were played only at 8 and 10 a core on 4 x 2 cores, and neither was carried. At 8 they cost 37 us. The old `radio` carried 5 in two runs of three, at 45 to 51 us.
+- **Takeovers** in `crashes.yaml` on DPDK: 48, 48 and 45 of 50 took at most 300 us, against 26, 24 and 29. The medians are 244 to 250 us, against 292 to 305. But **21 of 2,405 soft buffers were lost, against none of 2,041.** That costs a retransmission and no data. [The one such kill that was traced](takeover.md) followed a victim's return.
+- **The rig** had 0.19, 0.004 and 0.09% of slots rig-late with 160 carriers on 24 CPUs, the second with the card. That shows nothing: the pool's 8 cores refused so much that only 19 to 26% of the uplink was played.
+- **On a noisy host,** with 7 to 22 long stalls a second, neither program carried 2 a core reliably: 0.7.1 once in three, and this never. This blanked 0.9 to 2.6% of the downlink, and 0.7.1 0.2 to 7%. The cost was 0.70 to 0.79.
+
+### A surge with a crash
+
+Two of 12 busy sites surge fivefold for 1 s, at 4 carriers a core, and the busiest server is killed in it. The *case* is 36 light FDD sites on UDP and 8 cores, of which five go to full load twice, with a kill in the second surge.
+
+| host | | promise 5 kept | the other sites' attempts refused, % |
 | --- | --- | --- | --- |
-| `busy-hour.yaml`, 2 carriers a core | 80.5, 79.6, 88.9, 87.3 | 76.4, 74.6, 89.1, 86.3 | 0.95, 0.94, 1.00, 0.99 |
-| `capacity.yaml`, 8 a core | 29.3, 30.7, 37.2, 33.0 | 27.7, 31.0, 33.1, 28.3 | 0.95, 1.01, 0.89, 0.86 |
+| 0.1 to 1.3 long stalls a second | now | 8 of 10 | 4, 4, 19, 7, 12, 7, 13, 6, 3, 3 |
+| | 0.7.1, at the same size | 3 of 3 | 33, 37, 27 |
+| | the case, now | 4 of 10, and 99.73 to 100% on time | 77 to 90 |
+| | the case, 0.7.1 | 3 of 3, on seeds that this keeps too | 79 to 89 |
+| 7 to 26 | now | 0 of 10 | 11 to 39, median 22 |
+| | now, with [every close call counted](stalls.md) | 0 of 10 | 18 to 36, median 31 |
+| | 0.7.1, with one of 7 sites surging | 2 of 10 | 21 to 44 |
+| | the case: now; with every close call; 0.7.1 | 1, 0 and 0 of 10 | |
 
-In the busy hour 0.6.0 does less for that time. It delivers 74 to 96% as much uplink, and blanks 8 to 9% of the downlink against 0.3%.
+The aims were 9 of 10, and under 5%. The second set was played to learn whether the case had become worse than in 0.7.1. That host was too noisy to tell, so **it is still unknown**.
 
-## Where the time goes
+## Each stage
 
-A busy carrier-slot has 15.6 kB of samples and 5 kB of downlink blocks. Both go to two servers, so with the copies of decoded blocks the servers receive 43 kB and send 11 (est). At two carriers a core it takes 6.5 rounds.
+These are microseconds a carrier-slot at 4 a core on such an EPYC, by `bench/phases/phases.py`, in one quiet run each. *Midway* is a3e42479, before the last changes to the runtime and the prices. No quiet profile of the final programs was taken. [The phases](where-the-time-goes.md) have a noisy one.
 
-These are microseconds, by timers in a live pool at true time on a 32-vCPU Zen 3 virtual machine, over six runs of 15 s. They include the new keyed check, and the PHY of d707f081. The timers themselves add a little.
+| stage | the prototype | midway | floor there (est) |
+| --- | --- | --- | --- |
+| The decoder's rows | 12.4 | 11.8 | 3.7 |
+| Estimating, expanding and equalising | 7.3 | 7.6 | 1.9 |
+| Demapping, the rest of the decoder, and CRCs | 7.6 | 7.2 | 1.5 |
+| The encoder | 3.6 | 3.2 | 0.7 |
+| The keyed check, with gathering | 5.5 | 6.2 | 2.3 |
+| The driver and copies | 5.1 | 2.8 | 1.0 |
+| The protocol, and what has no name | 20.6 | 17.5 | 2 |
+| **All, by the servers' counters** | **62.4** | **56.8** | **13** |
 
-| stage | median | range | floor on that host (est) | what the floor assumes |
-| --- | --- | --- | --- | --- |
-| receiving: memif's copy is about 6, and joining pieces 1.4 | 9.7 | 9.0 to 9.8 | 0.3 | a card, and nothing joined |
-| the keyed check of what arrives | 5.1 | 4.6 to 5.5 | 2.3 | only the owner's 22 kB, at the 10 GB/s that it reaches |
-| sealing and sending | 4.6 | 4.5 to 4.8 | 1.3 | sealed where the card reads it |
-| gathering samples for the PHY | 2.4 | 2.2 to 2.5 | 0.2 | only the headers are read |
-| handling datagrams | 6.0 | 5.3 to 6.2 | 2 for these four rows | |
-| turns, with admission and heartbeats | 6.6 | 5.9 to 7.0 | | |
-| the results of jobs | 1.9 | 1.8 to 2.1 | | |
-| the scheduler | 2.4 | 2.1 to 2.5 | | |
-| **outside the PHY** | **39** | | **6** | |
-| the PHY, with the encoder's copy into datagrams | 44 | 40 to 46 | | |
-
-So the server is six times its floor outside the PHY. About 9 us of that is the rig's (est), since a card copies nothing. The protocol's 15 us have no peak: in a replay none of its functions takes over 1% of the server.
-
-## Measuring
-
-Separate runs differ by 7%, so two other instruments were used.
-
-- **The duel.** `bench/duel/duel.py` replays one server's traffic to several builds that share one CPU. Each one's clock stands still outside its turn, so it works on a loaded machine. Equal builds read 1.001, from 1.000 to 1.003.
-  Frames come cold from memory, much as from a card. It sees neither the driver nor what crosses between cores. Its figures here are of `busy-hour.yaml` at two carriers a core, on a loaded Emerald Rapids.
-- **Arms in one live run.** A trial build changed its behaviour every 10 ms, on all servers at once, and added up each stage's time for each arm. That resolves about 0.1 us of a stage. Its figures here are of the Zen 3.
-
-The duel of two whole pools in `paths/slot_path.patch` was not taken over, since it needs 32 idle cores.
+The later run refused 4% and the earlier 13%, so it decoded more. The protocol still has no peak: a block takes about 15,000 instructions on its two servers.
 
 ## Each change by itself
 
-| change | gain | instrument |
+A *duel* is `bench/duel/duel.py`, and gives a share of the whole server's time. Rows without a host are of a loaded Emerald Rapids.
+
+| change | gain by itself | instrument |
 | --- | --- | --- |
-| [The keyed check at 256 bits](keyed-check.md), on processors without AVX-512 | from 15.7 us to 7.5, which is 8% of the server | live |
-| That check fetches 2 kB ahead | 1.8%. It costs 0.15 us behind memif, which has just copied the bytes | duel; live |
-| A round reads the clock four or five times less | 1.2 to 2.0% | duel |
-| O-RAN's headers are compared with what they must be | 0.6%, which is at the limit of the instrument. Nothing on `capacity.yaml` | duel |
-| The start of the next datagram is fetched while one is handled | 0.6 to 1.7%. Nothing behind memif | duel; live |
-| **The rig alone:** memif's frames are fetched only at their start. This is not applied, and is in `paths/memif_starts.patch` | 0.5 to 0.9 us, and 0.1 to 0.3 on `capacity.yaml` | live |
+| [Each run of samples has its own tag](parcels.md), and its job checks it | 0.926 | duel, Zen 5 |
+| One pass checks and gathers | 0.976 | duel, Zen 5 |
+| [The downlink goes to the owner only](downlink-path.md) | 0.980 | duel, Zen 5 |
+| No look at the soft state for each plan entry | 0.986 | duel, Zen 5 |
+| Submissions are parcels, and a light slot is sent at once | about 1 us. The whole server showed nothing | `perf`, live |
+| [One estimator, and an equaliser that reads packed bytes](one-estimator.md) | the front end takes 0.72 to 0.80, and 0.87 to 0.95 with two layers. One antenna on a fading channel takes **1.02 to 1.11** | replay |
+| [The encoder has its largest graph compiled in](encoder.md) | wide blocks take 0.82 with AVX2, and 0.75 with AVX-512 | replay |
+| [A code block may end after any core row](decoder-ending.md) | wide blocks take 0.96 to 0.97 | replay |
+| [Timers only for slots with work](rounds-and-blocks.md) | idle rounds fall from 2.1 to 0.7 a slot. The duel shows nothing | live |
+| A log for held blocks, and a tighter attempt | 0.986, timed together | duel |
+| Rounds 25 us apart in a late slot | the last verdict is 64 to 141 us sooner | simulated |
+| **Moved to the rig:** [zero-copy memif](zero-copy.md) | 75.9 to 67.6 us, and the switch takes 7 us more | live, one run each |
+| [Samples are sent at the link's rate](early-samples.md) | the p99 verdict is 81 us sooner at 6 a core, and no sooner at 8 | simulated |
+| [A lasting load uses the margins](margins.md); encoding follows decoding; a surge ends that | 9 to 11, 13 and 11 carriers a core | simulated, one seed |
+| [A surge is judged against the usual demand](surges.md) | 14.5 to 15.5 Mbit/s a carrier | simulated |
+| [Standbys are even](placement.md) | 0.5% of the lasting load. The other sites lose 5.3% in a surge, and not 7.4% | simulated |
+| A steadier credit | they lose 3.7%, and not 5.3% | simulated |
+| Less of the crash's reserve is sold | **costs** one carrier a core of 11. Late crashes fall from 15 to 7 of 123, and 0.7.1 has 5 | simulated |
+| [A stall holds no cores back](stalls.md) | 6% more uplink, and **99.32% on time against 99.63%** | simulated, one seed |
+| [Fitted prices](prices.md) | 12% more uplink in an overload, before two corrections that lowered it | live |
+| [A silence counts from the last arrival](takeover.md), and a takeover comes first | 46 of 50 within 300 us, against 39 of 60 | live |
 
 ## What lost
 
-| tried | result | instrument |
-| --- | --- | --- |
-| Loading a burst's lines before memif copies them: frame by frame, four frames at once, or in bursts of four | the copy gains 1 us, and the loads cost 2 | live |
-| The same before gathering samples, and before sealing | 0.3 us worse | live |
-| No prefetching at all in gathering, encoding and sealing | nothing | live |
-| The rig's senders write through their caches | nothing | live |
-| Another core takes a round after 110 us, not 30 | half as many such rounds, and no time | live |
-| No readers; jobs under 100 us stay on their core; idle cores look a quarter as often | under 0.5 us each | live |
-| Fewer writes to what all cores share: the history's last act, and each sender's last datagram | 0.1 us | live |
-| The arena keeps 1 MB of each large size, not 64 kB | nothing | live |
-| Huge pages for the code | 1.008 | duel |
-| Huge pages for the heap | 0.984 to 0.998 in three duels | duel |
-| Our own keyed check at 512 bits | 1.004, and 0.987 with a prefetch that ran on into the next datagram | duel |
+| tried | result |
+| --- | --- |
+| [A rewrite of admission's test](margins.md), and selling the crash's reserves | Both won in the simulator, and lost live |
+| Seven other orders of admission | No size became carried. The blocks that wait longest do so in the devices of a few busy carriers |
+| [The widest block first](early-samples.md) | The p99 verdict was 7 to 80 us later |
+| [Hedges just in time](rounds-and-blocks.md#what-lost) | Nothing. About 1% of blocks or fewer are hedged |
+| [Bit flipping, peeling and sparse rows](decoder-ending.md) | None beat a last iteration |
 
-## Not built
-
-| option | at most | why not |
-| --- | --- | --- |
-| A standby that leaves samples and submissions unchecked | 3.2% in a duel that skipped those checks altogether, and about 2 us behind memif (est) | A busy site's slot has about 20 blocks, and one in twelve fails. So a standby needs some samples of four slots in five (est). A takeover would begin with 30 us of checks for each site (est), and must not be slower |
-| Frames with no copy in the rig | about 6 us (est), as the check would then wait for memory | No real server would gain. The switch would copy every frame, and no driver would be tested |
-| An equaliser that reads the datagrams | 2.4 us, of which the wait for another core's lines would stay | At an MTU of 9000 most symbols of a wide block are cut in two, and the receiver reads across symbols |
-| Rounds 100 us apart at any load | 2 us live, and 3.3% in a duel | It adds delay, and a full pool has such rounds already, so it would carry no more |
-
-Large servers were not worked on. At 16f391b a core of 24 did 76% of what a core of 4 did, and `paths/slot_path.patch` has the trials since.
-
-**What to try next.** Give each run of samples a tag of its own, which the decoding job checks as it copies. The shard would then read only headers, the standby would check nothing, a takeover's checks would be spread over the cores,
-and [readers](readers.md) might go. It changes the wire, and a damaged run would have to be told from a whole one after the job has begun.
+Runs of code blocks on one core, and encoding into frames, were estimated at 0.1 and 1.2 us and not built. The UDP transport was [looked at](udp-trains.md), and not changed.
 
 ## Wrong guesses
 
-- That the protocol's cost had a few large causes, such as lines that all cores write. Each was worth 0.1 us or nothing.
-- That memif's copy waits for memory. It takes 5 us of its 6 with the lines already loaded.
+- That hedges are why a saving shrinks as the pool fills. They are too few. The cause is still unknown, but for this: a full pool stays about half busy by refusing, so its cost says little.
+- That earlier samples would widen the window by as much. The last samples now leave at 291 us and not 503, yet the last verdict of a full pool is no sooner.
+- That the decoder had a cheap half to give. Its rows are a fifth of the server, and took 3% less.
 
-## A second attempt
+## What to try next
 
-**The aims were missed again.** The best trial gained about 3.5 us of 87 on Zen 3, and none was applied.
-
-By a tap in the simulator, a carrier-slot of `busy-hour.yaml` at two carriers a core has these datagrams. Confirmations nearly always ride with submissions, so cumulative ones would save no packet.
-
-| | datagrams | kB |
-| --- | --- | --- |
-| sites to servers: samples; plans and clocks | 3.7; 0.5 | 32.9; 0.1 |
-| upper nodes to servers | 0.6 | 10.6 |
-| between servers: heartbeats; dealing the link; copies, receipts and notes | 1.6; 0.5; 0.45 | 0.1; 0.05; 1.2 |
-| servers to sites | 1.2 | 7.5 |
-| servers to upper nodes | 0.24 | 1.2 |
-
-These are microseconds at 544d9e83, from one live run each at true time on a 32-vCPU EPYC without AVX-512. Finer timers than above add about 3 us (est). On UDP 46% of the uplink was refused, so its PHY did less.
-
-| stage | DPDK | real UDP packets |
-| --- | --- | --- |
-| receiving and joining | 9.5 | 17.0 |
-| the keyed check, both ways | 6.6 | 6.1 |
-| sending | 3.0 | 18.4 |
-| heartbeats, with their packets | 3.5 | 18.7 |
-| handling datagrams | 6.4 | 6.6 |
-| turns, results and the scheduler | 12.9 | 14.0 |
-| gathering samples, checking blocks, and filling the downlink's datagrams | 4.1 | 4.1 |
-| the PHY | 40.9 | 40.1 |
-
-Every copy runs at 7 to 12 GB/s, so each pass over a kilobyte costs about 0.1 us.
-
-| change | gain by itself, us | instrument | fate |
-| --- | --- | --- | --- |
-| [AEGIS in place of GMAC](keyed-check.md) | about 3.5. With AVX-512 it may cost 0.6 (est) | its stages, in six pairs of runs | `paths/aegis.patch` |
-| **The rig alone:** only the start of memif's frames is fetched | 1.1 in its stages, in each of three runs. The whole server changed by +0.6, -1.1 and -1.2 | arms | `paths/memif_starts.patch` |
-| The downlink to the owner only | about 1.3 | its stages, in those pairs | `paths/owner_only.patch` |
-| The downlink leaves three datagrams at a time | 1.8 to 2.0 in sending on UDP, and nothing on DPDK | arms | not applied, since its bursts were not tried on a full link |
-| The standby skips its check of samples, as a bound | 1.5 with GMAC, so about 0.6 now (est) | arms | not built |
-| Rounds 100 to 120 us apart | 0.5 and 2.7 of the whole server, and 2.4 on UDP | arms | lost, as before |
-| No readers, and another core takes a round only after 150 us | 1.4 and -0.3, and 2.1 on UDP | arms | lost |
-| **The rig alone:** memif's `bsize` is raised, so that it should take buffers one at a time | nothing | separate runs | lost |
-
-With AEGIS and the owner's downlink together, the whole server took 84.6, 83.0 and 84.7 us on DPDK against 84.3, 86.5 and 86.6. On UDP it took 121.6, 117.9 and 123.1 against 125.9, 126.4 and 124.1.
-So separate runs show less than the stages do. The decoder, which had not changed, was 0.5 to 2.2 us slower in those three runs on DPDK, and whether that is chance is not known.
-
-### The downlink to the owner only
-
-The standby gets a submission's header. It asks the upper node for the blocks when it suspects the owner, or when the owner has not said in time that it has sent them. The upper node keeps them for four slots.
-In 20 simulated crashes, spread over a slot, it blanked none of 75,011 slots, as before.
-But it is one more message and one more timer for 1.5%, and the upper node's own gain was not measured. It was not applied, since it had met neither the long search nor the live fault tests.
-
-### Considered, and not built
-
-- **No first transmissions for the standby** would save about 6 us (est). But a takeover then needs two trips over the fibre, which [took 514 to 582 us](takeover.md).
-- **Timers that wake a shard only for open slots** would save about 1 us (est), and nothing on a full pool. A stalled shard is noticed by its missed wake-up, so that would take longer.
-- **memif with no copy** needs the switch to copy 7.5 GB/s in an uplink slot at two carriers a core (est).
-
-On UDP the largest item left is the heartbeats, at 15% of these small servers.
+The reserves hold the share of the cores near a half: a partner's jobs take 25% of the window, the largest block again 12%, and rounds 8% (simulated). Larger pools make the first smaller, so more servers should carry more a core than these four.
+Of the cost, the protocol and the keyed check are 24 us against a floor of 4. Most of that is for each block, and the typical block has 3 PRBs. So a site's small blocks should be handled as one batch, from plan to confirmation.

@@ -124,8 +124,13 @@ In three runs of all 668 fault tests on c8eddc58, only C1800's failed, each time
 
 Merging eight models' work broke things that none of them had seen alone. The inquiry's new wait left rebooted sites without uplink, the scope of a DU's key lacked the new answer about rolls, and sites swept a starting pool. The full suite and 800 schedules of the other kinds than `ledger` found all three within minutes of the merge. The `ledger` schedules, which each model had played, showed none of them.
 
+The first submission of these fixes was refused for one live test, [which stopped a site too early](flaky-tests.md#a-site-that-had-not-joined).
+
 These are known and have no bug file:
 
+- Since the data path was changed, [a few takeovers lose soft buffers, and fewer slots of overloaded peak cells are on time](roofline.md#by-turns-with-071).
+- Two simulated networks that 0.7.1 did not carry are worse now, and were not traced. A large pool sends 506,000 datagrams as it starts, against 306,000. One site of nine carriers has 48% refused, against 38%.
+- With equalised layers, the row of `bench_phy_tables interference` with a neighbouring cell reads 0.16 dB worse than 0.7.1 on its own seed, and 0.09 over 48 seeds. After four transmissions they need 0.10 to 0.16 dB more, which no table covers.
 - A waiting `pool init` exits with 2 if an upper node is added and takes a site meanwhile. It says to try again.
 - Two rests of [W2500](bugs/W2500-restore-counts-too-many-as-lost.md), by reading. If a restore is accepted while its site is away, and that site restarts twice before the servers answer, blocks that were given up may count as lost. And the gaps of a user that attaches to the old run after an adoption, within the 0.9 s of a lease, count as earlier ones.
 - An upper node that crashes within 250 ms of a site's pause may lose the ticket for it.

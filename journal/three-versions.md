@@ -3,7 +3,7 @@
 **The question.** What did 0.7.0 gain, live? The aims were eight busy carriers a core, at 0.55 of 0.6.0's cost on DPDK and 0.65 on UDP. For light load they were 1.3 times the carriers, at 0.75 of the cost.
 
 **The answer.** Only the carriers under light load met their aim: 12 against 8. The busy hour carries two a core on DPDK and one on UDP, where 0.6.0 carries none.
-At two a core it costs 0.90 to 0.94 on DPDK, and 0.99 to 1.03 on UDP. Those ratios flatter 0.6.0, which delivers less there. Light load costs 0.85 to 0.94 at eight a core, and 0.76 to 0.90 at twelve. [The roofline](roofline.md) says where the time goes.
+At two a core it costs 0.90 to 0.94 on DPDK, and 0.99 to 1.03 on UDP. Those ratios flatter 0.6.0, which delivers less there. Light load costs 0.85 to 0.94 at eight a core, and 0.76 to 0.90 at twelve. [The roofline](roofline-of-0.7.md) says where the time goes.
 
 ## The runs
 

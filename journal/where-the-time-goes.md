@@ -1,6 +1,6 @@
 # Where an uplink slot's time goes
 
-**Problem.** The pool refuses work while its cores are mostly idle, and [the roofline](roofline.md) gives only the sum of a carrier-slot's cost. Before the data path is changed, we need to know when in the period the time is spent, and what the last verdict of a slot waits for.
+**Problem.** The pool refuses work while its cores are mostly idle, and [the roofline](roofline-of-0.7.md) gives only the sum of a carrier-slot's cost. Before the data path is changed, we need to know when in the period the time is spent, and what the last verdict of a slot waits for.
 
 **Method.** `bench/phases/phases.py` reads each attempt's phases from the history. It folds `perf`'s samples of the servers, 997 a second, over the 2,500 us of `DDDSU`. The programs are those of 0.7.1, with the tool's two additions to their output. They played `busy-hour.yaml` for 3 s on 4 servers of 3 cores, live at true time and on DPDK over memif unless a row says otherwise.
 The host was an otherwise idle 32-vCPU AMD EPYC without AVX-512. `ranpool doctor` saw 1.0 stalls of over 300 us a second on a core before the runs, and 4.7 after them.
@@ -69,3 +69,37 @@ In 85 to 96% of slots its server or its site was over 250 us behind its schedule
 **Wrong guesses.** That failed blocks, with their eight iterations, make the tail: they are rarer there than on average. That hedges do: they show only in the latest slots of an overloaded pool.
 
 The typical attempt is copied at 600 us, and its verdict could be at the site by 680. It comes at 857 since ACKs wait for the rest of their site's, which saves packets and makes no slot later.
+
+## After the data path was changed
+
+These are of 56c3924f, by the same method on such a host, in one run each. `ranpool doctor` saw 1.3 and 0.5 long stalls a second. The first run met a noisy spell: on a quieter host 48 carriers were carried three times of three, and 60 twice. [The roofline](roofline.md) has the changes.
+
+| run | us a carrier-slot | PRBs refused | slots on time | verdict: typical, slowest 1% | last verdict of the median slot | its limit (est) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 48 carriers | 65 | 28% | 98.89% | 865, 1,553 | 1,592 | 630 |
+| 60 carriers | 52 | 32% | 99.85% | 874, 1,520 | 1,646 | 750 |
+
+| phase: half, 90%, last | 48 carriers: attempts | servers | 60 carriers: attempts | servers |
+| --- | --- | --- | --- | --- |
+| sent | 142, 251, 291 | 256, 291, 291 | 170, 308, 374 | 321, 374, 374 |
+| decoded | 493, 801, 1,397 | 1,111, 1,397, 1,397 | 535, 879, 1,444 | 1,205, 1,444, 1,444 |
+| copied | 590, 890, 1,473 | 1,217, 1,473, 1,473 | 627, 966, 1,515 | 1,306, 1,515, 1,515 |
+| verdict | 866, 978, 1,592 | 1,340, 1,592, 1,592 | 874, 1,054, 1,646 | 1,415, 1,646, 1,646 |
+
+| from, us | 60 carriers, % of the cores: waiting | PHY | keys | packets | protocol |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 68 | 13 | 4 | 1 | 14 |
+| 250 | 40 | 32 | 10 | 3 | 16 |
+| 500 | 12 | 50 | 13 | 4 | 21 |
+| 750 | 7 | 67 | 9 | 3 | 14 |
+| 1,000 | 24 | 48 | 4 | 3 | 21 |
+| 1,250 | 38 | 36 | 6 | 5 | 16 |
+| 1,500 | 62 | 16 | 6 | 3 | 14 |
+| 1,750 | 77 | 9 | 4 | 2 | 8 |
+| 2,000 | 70 | 8 | 6 | 2 | 13 |
+| 2,250 | 84 | 6 | 3 | 2 | 6 |
+| all | 48 | 28 | 6 | 3 | 14 |
+
+**The last are last since they are the most work.** A slot's last block still has about 263 PRBs. Its samples now leave by 270 us, so it no longer waits for them, but for the small blocks that come before it on busy cores. The long tail is 600 us. It is on the fullest server in 34 to 52% of slots.
+
+**The cores are busy from 500 to 1,250 us, and wait for the next slot after 1,500.** So each has to be given less to do in that time, where a third of it is not the PHY. Before 250 us they wait for the fibre and the first samples.

@@ -10,7 +10,7 @@ Figures are microseconds a carrier-slot of `busy-hour.yaml` on 4 servers of 2 co
 
 | option | the server | the rig | |
 | --- | --- | --- | --- |
-| memif copies, as in 0.7.1 | copies 38 kB in, and 11 kB out twice | passes descriptors | Tuning had gained [under 1 us](roofline.md) |
+| memif copies, as in 0.7.1 | copies 38 kB in, and 11 kB out twice | passes descriptors | Tuning had gained [under 1 us](roofline-of-0.7.md) |
 | The rig's card, `fronthaul.driver=card` | is lent frames where their senders wrote them | passes descriptors | No code of DPDK runs. It stays, and is reported apart |
 | memif carries only a frame's head, and the rest is lent as by the card | as on the card | passes descriptors | Not built. It would be the card under memif's name |
 | Senders write straight into the mbufs that a server offers | copies nothing | writes samples twice | Not built. A ring is filled in order, so a frame on the fibre would hold up a copy between servers, and a killed sender would leave a hole |

@@ -12,9 +12,10 @@ Code that was built, measured and left out. The files here are not compiled.
 | A lasting load uses more of the reserve for a crash | `fuller_sprint.patch`, on commit 12bfb83b | [It was late live](../margins.md#what-lost) |
 | Admission under one lock | commit 499b5e6 | the same |
 | memif copies each frame in the server | commit c7d5c6e6 | [who copies a frame](../zero-copy.md) |
-| memif's frames are fetched only at their start | `memif_starts.patch`, on commit 948093af | It saves the rig's servers [under 1 us a carrier-slot](../roofline.md), and was held back while a safety finding of the search was untraced |
+| memif's frames are fetched only at their start | `memif_starts.patch`, on commit 948093af | It saves the rig's servers [under 1 us a carrier-slot](../roofline-of-0.7.md), and was held back while a safety finding of the search was untraced |
 | Each site's small blocks go before any wide one | `small_first.patch`, on commit 99877609 | [surges](../surges.md#who-is-refused) |
 | A takeover starts its blocks' serial parts first | `head_start.patch`, on commit 99877609 | [surges](../surges.md#searching-full-pools) |
+| Both servers test each block, and either can refuse it | `window_rewrite.patch`, on commit c7d5c6e6 | [It carried no more](../margins.md) |
 | A cheaper slot path | `slot_path.patch`, on commit 7232c5b6 | [speed work that did not land](../speed-left-out.md) |
 | A faster receiver | `faster_receiver.patch`, on commit 7232c5b6 | the same |
 | Admission for TDD | `tdd_admission.patch`, on commit 7232c5b6 | the same |
@@ -29,7 +30,7 @@ Code that was built, measured and left out. The files here are not compiled.
 
 Each patch passes `git apply --check` on its commit. Most do not apply to today's code.
 
-`aegis.patch` applies to 9dfc525d, and is [another keyed check](../keyed-check.md#aegis-built-and-not-applied). `owner_only.patch` hands [the downlink to the owner only](../roofline.md#the-downlink-to-the-owner-only).
+`aegis.patch` applies to 9dfc525d, and is [another keyed check](../keyed-check.md#aegis-built-and-not-applied). `owner_only.patch` is a first form of [the downlink to the owner only](../roofline-of-0.7.md#the-downlink-to-the-owner-only).
 
 `host_file.patch` applies to 7a3e9e06. It measures a host into a file that `size` and `simulate` take, and has its own journal entry. It was left out because its fit fails its test on a slow host. With it the simulator matched the live busy hour, but held twice the quiet hour's live size.
 
