@@ -2,7 +2,7 @@
 
 Carriers a core = the share of the cores that can be used x 500 us / the cost of a carrier-slot.
 
-**Problem.** In 0.7.1 a carrier-slot of `busy-hour.yaml` cost about 44 us on Zen 5 and 65 to 80 on Zen 3, against floors of about 8 and 16. The pool refused with its cores half idle. The aims were 0.55 of that cost, and twice the carriers with the cores 65% busy. [An earlier entry](roofline-of-0.7.md) has the attempts before this one.
+**Problem.** In 0.7.1 a carrier-slot of `busy-hour.yaml` cost about 44 us on Zen 5 and 65 to 80 on Zen 3, against floors of about 8 and 13 to 16. The pool refused with its cores half idle. The aims were 0.55 of that cost, and twice the carriers with the cores 65% busy. [An earlier entry](roofline-of-0.7.md) has the attempts before this one.
 
 **Result.** The pool carries 4, 5 and 5 carriers a core where 0.7.1 carries 2, 2 and 3. A carrier-slot costs 0.60 to 0.76 of 0.7.1's, and the cores are about 45% busy at the largest carried size. **So the aims for the cost and for the cores were missed, and the carriers doubled on two seeds of three.**
 **Some of the saving is moved, not made.** With [zero-copy memif](zero-copy.md) the rig's switch copies the frames, which was 8 us of a server's 76 on Emerald Rapids. A server with a real card never paid for that. Of the 17 to 33 us that are saved, perhaps a third is this (est).
@@ -65,8 +65,7 @@ These are microseconds a carrier-slot at 4 a core on such an EPYC, by `bench/pha
 | stage | the prototype | midway | floor there (est) |
 | --- | --- | --- | --- |
 | The decoder's rows | 12.4 | 11.8 | 3.7 |
-| Estimating, expanding and equalising | 7.3 | 7.6 | 1.9 |
-| Demapping, the rest of the decoder, and CRCs | 7.6 | 7.2 | 1.5 |
+| The rest of the receiver: half of it is estimating and equalising | 14.9 | 14.8 | 3.4 |
 | The encoder | 3.6 | 3.2 | 0.7 |
 | The keyed check, with gathering | 5.5 | 6.2 | 2.3 |
 | The driver and copies | 5.1 | 2.8 | 1.0 |
@@ -107,7 +106,7 @@ A *duel* is `bench/duel/duel.py`, and gives a share of the whole server's time. 
 
 | tried | result |
 | --- | --- |
-| [A rewrite of admission's test](margins.md), and selling the crash's reserves | Both won in the simulator, and lost live |
+| [A rewrite of admission's test](admission-rewrite.md), and [selling the crash's reserves](margins.md#what-lost) | Both won in the simulator, and lost live |
 | Seven other orders of admission | No size became carried. The blocks that wait longest do so in the devices of a few busy carriers |
 | [The widest block first](early-samples.md) | The p99 verdict was 7 to 80 us later |
 | [Hedges just in time](rounds-and-blocks.md#what-lost) | Nothing. About 1% of blocks or fewer are hedged |
@@ -120,6 +119,21 @@ Runs of code blocks on one core, and encoding into frames, were estimated at 0.1
 - That hedges are why a saving shrinks as the pool fills. They are too few. The cause is still unknown, but for this: a full pool stays about half busy by refusing, so its cost says little.
 - That earlier samples would widen the window by as much. The last samples now leave at 291 us and not 503, yet the last verdict of a full pool is no sooner.
 - That the decoder had a cheap half to give. Its rows are a fifth of the server, and took 3% less.
+
+## The Zen 5 machine
+
+A model measured these for the floors, on a shared virtual machine.
+
+| | |
+| --- | --- |
+| 512-bit operations a cycle | 4 of min, max, xor or blend; 2 of saturating add, compare, shuffle, FMA or VNNI. Latency 2, and 8 through a mask |
+| Loads and stores a cycle | 2 aligned loads or 1 unaligned; 1 store |
+| A line that another core wrote | 31 ns in one CCD, and 132 across. The vCPUs float over about 12 |
+| Reading | 39 GB/s near, and 16 far or from memory |
+| Overwriting lines that a far core has read | 8 GB/s, or 30 with streaming stores |
+| Software prefetch | most of a burst seems to be dropped. Four lines in each 100 ns hide the whole wait |
+| GMAC | 33 GB/s, and 10 ns |
+| Cold memory, from one core | 15 GB/s, and 290 ns a line. 256 kB of state has left L2 after 2 ms |
 
 ## What to try next
 

@@ -15,7 +15,7 @@ Code that was built, measured and left out. The files here are not compiled.
 | memif's frames are fetched only at their start | `memif_starts.patch`, on commit 948093af | It saves the rig's servers [under 1 us a carrier-slot](../roofline-of-0.7.md), and was held back while a safety finding of the search was untraced |
 | Each site's small blocks go before any wide one | `small_first.patch`, on commit 99877609 | [surges](../surges.md#who-is-refused) |
 | A takeover starts its blocks' serial parts first | `head_start.patch`, on commit 99877609 | [surges](../surges.md#searching-full-pools) |
-| Both servers test each block, and either can refuse it | `window_rewrite.patch`, on commit c7d5c6e6 | [It carried no more](../margins.md) |
+| Both servers test each block, and either can refuse it | `window_rewrite.patch`, on commit c7d5c6e6 | [It carried no more](../admission-rewrite.md) |
 | A cheaper slot path | `slot_path.patch`, on commit 7232c5b6 | [speed work that did not land](../speed-left-out.md) |
 | A faster receiver | `faster_receiver.patch`, on commit 7232c5b6 | the same |
 | Admission for TDD | `tdd_admission.patch`, on commit 7232c5b6 | the same |
