@@ -107,3 +107,13 @@ The checker was given 19 planted errors in each of two records, and found 18 and
 - **Upgrade, 380200: one block in doubt, behind a gap, at a site that had kept its users.** It came under 0.7.1, before the upgrade. The site crashed with four attempts on the air, and its next run released that user. None of the four had an ACK. The manual allows a block in doubt if its site is lost before it can report the outcome, and the checker does not. By reading, 0.8.0 does the same when the next run lacks the last word. Two runs that aimed at it, with 152 faults, did not show it. The flag stands.
 
 The check was played once more after the last change to the programs, on ff338dca, with one fresh seed of each mix from 391000 on. All 16 held, with 1,399 faults. In two of them 92 blocks were lost with all three of their copies, which the promises allow.
+
+## After the data path was changed
+
+A model that had written none of the changes played 20 runs on be9a82f9, in stretched time on a loaded host. They were one fresh seed of each mix from 738214 on, and four more from 738301. All 20 held, with 1,527 faults and 232,066 acknowledged blocks, of which none was repeated.
+In two runs 312 were lost with all three of their copies, and with a page, which the promises allow. The check judges neither deadlines nor pages, nor promise 5. One run had only 23 ACKs, and shows little.
+
+**One page looks needless, and was not traced.** In `calm`, 738225, no storage was restored and nothing was lost. With shared storage, an upper node was put back in and was then silent, and the other took both sites from it. That one at once said that both ledgers had gone back, since each lacked a block that a server had freed.
+The ledger's code had not changed since the check above. If it is needless it is a wrong answer, so it is the first thing to trace.
+
+2,000 fresh schedules of `faults`, `disasters`, `stale` and `ledger`, from 9910000, passed on the same programs.
