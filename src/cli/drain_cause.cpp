@@ -1,7 +1,5 @@
 #include "cli/drain_cause.h"
 
-#include <fmt/core.h>
-
 #include <sstream>
 
 #include "membership/http_client.h"
@@ -13,9 +11,7 @@ constexpr membership::Millis kPatience(2000);
 
 /// Empty if it does not answer, as one that serves no metrics.
 std::string read_readiness(live::Address address) try {
-  const membership::EtcdConfig plain;
-  const std::string url = fmt::format("http://{}/readyz", address.text());
-  return membership::HttpClient(plain).post({url, "", "", kPatience}, {}).body;
+  return membership::get_page(address, "/readyz", kPatience).body;
 } catch (const std::runtime_error&) {
   return "";
 }

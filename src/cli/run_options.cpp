@@ -8,9 +8,8 @@
 #include "cli/scenario_argument.h"
 #include "daemon/folder.h"
 #include "daemon/spool_places.h"
-#include "daemon/state_file.h"
+#include "launch/deployment.h"
 #include "ops/key_files.h"
-#include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
 namespace {

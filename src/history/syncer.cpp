@@ -1,7 +1,6 @@
 #include "history/syncer.h"
 
 #include <fcntl.h>
-#include <unistd.h>
 
 #include <condition_variable>
 #include <mutex>

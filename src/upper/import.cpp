@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "upper/lines.h"
+#include "upper/ledger/lines.h"
 
 namespace ranpool::upper {
 

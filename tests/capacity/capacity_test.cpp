@@ -1,4 +1,4 @@
-#include "rig/capacity/capacity.h"
+#include "sizing/capacity/capacity.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/ends/recorded_application.h"
+#include "api/ends/recorded_application.h"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "rig/sim/agenda.h"
+#include "sim/agenda.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "rig/sim/stalls.h"
+#include "sim/stalls.h"
 
 namespace ranpool::rig::sim {
 namespace {

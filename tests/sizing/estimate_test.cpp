@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "rig/sizing/estimator.h"
-#include "rig/sizing/logbook.h"
-#include "rig/sizing/summary.h"
+#include "sizing/estimator.h"
+#include "sizing/logbook.h"
+#include "sizing/summary.h"
 
 namespace ranpool::rig::sizing {
 namespace {

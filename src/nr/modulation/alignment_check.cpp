@@ -5,7 +5,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "nr/coding/circular_buffer.h"
 #include "nr/coding/crc.h"
 #include "nr/coding/encoder.h"
 

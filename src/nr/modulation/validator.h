@@ -17,7 +17,7 @@ struct PduFault {
 
 /// What a receiver is built for. Less takes less memory, and less time to set up.
 struct PuschCapability {
-  /// 1, 2 or 4.
+  /// A power of 2.
   int antennas = kMaxAntennas;
   int layers = kMaxLayers;
   bool transform_precoding = true;

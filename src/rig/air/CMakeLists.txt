@@ -1,2 +1,2 @@
-ranpool_library(air ranpool::ru_signal ranpool::history)
+ranpool_library(air ranpool::site_signal ranpool::history ranpool::protocol)
 target_link_libraries(ranpool_air PRIVATE ranpool::highway)

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <queue>
-#include <span>
 
 #include "base/error.h"
 #include "rig/scenario/trace_users.h"

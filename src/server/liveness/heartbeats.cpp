@@ -1,5 +1,7 @@
 #include "server/liveness/heartbeats.h"
 
+#include "protocol/readers.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -46,7 +48,7 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
       // Only a shard has heard the newer start, and a server that counts as down sends shards nothing to
       // correct.
       const auto [life, boot] = liveness_.newest(from);
-      return context_.incarnations.adopt(
+      return context_.present_boots.adopt(
           {.from = from, .life = life, .sent = datagram.envelope.sent, .boot = boot});
     }
     update();
@@ -59,11 +61,8 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
     if (hello.hears_you != sender.state.hears_me || hello.stalled != sender.state.stalled)
       liveness_.on_hello(from, hello);
   };
-  const bool good = context_.is_server(from) &&
-                    fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-                      return type == Hello::kType && protocol::for_each_entry<Hello>(payload, on_hello);
-                    });
-  if (!good) context_.count(node::Counter::bad_messages);
+  if (!context_.is_server(from) || !protocol::read_messages(datagram.messages, on_hello))
+    context_.count(node::Counter::bad_messages);
 }
 
 void Heartbeats::update() {

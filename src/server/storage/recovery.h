@@ -29,6 +29,7 @@ class Recovery {
     ArenaArray<bool> arrived;
     std::size_t parts_missing = 0;
     std::uint8_t failures = 0;
+    std::uint64_t tries = 0;
     Nanos heard = 0;
     protocol::ListHook hook;
   };

@@ -1,4 +1,4 @@
-#include "rig/bench/replay.h"
+#include "sim/bench/replay.h"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "rig/launch/child.h"
+#include "launch/child.h"
 #include "support/loopback.h"
 #include "support/temp_dir.h"
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/placement.h"
-#include "rig/sim/simulator.h"
+#include "sim/simulator.h"
 
 namespace ranpool::rig {
 namespace {

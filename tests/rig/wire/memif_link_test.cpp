@@ -1,4 +1,4 @@
-#include "rig/wire/memif_link.h"
+#include "launch/wire/memif_link.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -35,6 +35,7 @@ downlink:
   lead_slots: 4
   advance_us: 50
 pool:
+  largest_group: site
   servers: 7
   cores_per_server: 2
   shards: auto

@@ -35,6 +35,7 @@ downlink:
   lead_slots: 3
   advance_us: 50
 pool:
+  largest_group: site
   servers: 4
   cores_per_server: 4
   shards: auto

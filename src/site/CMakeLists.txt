@@ -1,0 +1,1 @@
+ranpool_library(site ranpool::protocol)

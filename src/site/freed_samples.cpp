@@ -1,0 +1,57 @@
+#include "site/freed_samples.h"
+
+#include "protocol/inquiry_messages.h"
+#include "protocol/outbox.h"
+#include "protocol/readers.h"
+#include "protocol/subject.h"
+
+namespace ranpool::site {
+namespace {
+
+using protocol::AskFreed;
+using protocol::BlockId;
+using protocol::FreedSamples;
+
+// Only a Safe frees a block below the mark, so the kept memory shows this after a crash too.
+Seq end_of_freed(const Mac& mac, KeptSamples& kept, UserId user) {
+  const Seq mark = mac.mark(user);
+  const KeptSamples::Block* oldest = kept.first_from({user, first_seq(generation_of(mark))});
+  return oldest == nullptr ? mark : std::min(mark, oldest->id.seq);
+}
+
+}  // namespace
+
+bool tell_freed_samples(protocol::Context& context, const Mac& mac, KeptSamples& kept, const Run& run,
+                        const node::Datagram& datagram) {
+  if (datagram.envelope.from.kind() != NodeKind::kUpper ||
+      protocol::first_type_of(datagram) != AskFreed::kType || !context.is_of_this_pool(datagram.envelope))
+    return false;
+  const std::uint32_t places = run.places().size();
+  protocol::Outbox outbox(context, datagram.envelope.from);
+  const auto answer = [&](const AskFreed& asked) {
+    const bool is_beyond = asked.first >= places;
+    if (asked.site != context.self.index() || (is_beyond && !context.may_be_behind())) return false;
+    const bool has_users = run.phase() != Run::Phase::kFresh && !run.is_replaced();
+    FreedSamples freed{asked,
+                       run.id(),
+                       run.warrant(),
+                       has_users,
+                       context.host.memory_age() != nullptr,
+                       is_beyond   ? protocol::kUsersOfASite
+                       : has_users ? asked.first
+                                   : places,
+                       run.unserved()};
+    std::vector<BlockId> ends;
+    for (; freed.next < places && ends.size() < FreedSamples::kEnough; ++freed.next) {
+      const UserId user = run.places().user(freed.next);
+      if (const Seq end = end_of_freed(mac, kept, user); end != 0) ends.push_back({user, end});
+    }
+    outbox.add_list(freed, ends);
+    return true;
+  };
+  if (!protocol::read_messages(datagram.messages, answer)) context.count(node::Counter::bad_messages);
+  outbox.flush();
+  return true;
+}
+
+}  // namespace ranpool::site

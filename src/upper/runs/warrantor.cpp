@@ -1,0 +1,89 @@
+#include "upper/runs/warrantor.h"
+
+namespace ranpool::upper {
+namespace {
+
+constexpr Slot kRepeatSlots = 16;
+// With time for the last attempts, and for clocks that differ in rate.
+constexpr Slot kLeaseSlots = slot_at(protocol::Warrant::kLease + millis(50));
+
+}  // namespace
+
+void Warrantor::set(Number next) {
+  if (number() == next) return;
+  ledger_.set_head(&Head::warrant, next);
+  store_again();
+}
+
+void Warrantor::store_again() {
+  turn_.renew();
+  is_stored_ = false;
+}
+
+void Warrantor::relabel_unsettled(Number from, Number to) {
+  ledger_.change_runs([&](Run& run) {
+    if (!run.is_settled() && run.warrant == from) run.warrant = to;
+  });
+}
+
+void Warrantor::issue(bool to_heir) {
+  const Number last = last_issued();
+  // First, so that no prefix of the ledger gives their new number to another host.
+  set(last + 2);
+  if (to_heir) relabel_unsettled(last, number());
+}
+
+void Warrantor::withdraw_from_rivals() {
+  relabel_unsettled(last_issued(), protocol::Warrant::kNone);
+  withdraw();
+}
+
+void Warrantor::on_answer(const node::Envelope& server, Number known) {
+  // The ledger and the store have both gone back, and some other host may have that one.
+  if (known > number()) set(known | 1);
+  const auto group = static_cast<std::size_t>(settings_.group_at(ledger_.site(), server.shard));
+  if (known == news_.first && group < told_.size() && server.from.index() < std::ssize(told_[group]))
+    told_[group][server.from.index()] = Boots::tag_of(server);
+}
+
+// The site's last node may renew leases until what it knows is too old.
+void Warrantor::begin() {
+  leases_end_ = boots_.now() + kLeaseSlots + slot_at(protocol::LeaseRenewal::kOldest);
+}
+
+void Warrantor::tick(const RollCall& roll) {
+  if (!is_stored_) leases_end_ = std::max(leases_end_, boots_.now() + kLeaseSlots);
+  is_stored_ |= !turn_.is_taking();
+  if (std::exchange(changes_, boots_.changes()) == boots_.changes() && news_.first == number() &&
+      boots_.now() < due_)
+    return;
+  const int site = ledger_.site();
+  // Sites take turns.
+  due_ = boots_.now() + 2 * kRepeatSlots - (boots_.now() + site) % kRepeatSlots;
+  const std::pair news(number(), boots_.members().of(NodeId::site(site)).since);
+  if (std::exchange(news_, news) != news) told_.clear();
+  told_.resize(settings_.groups_of(site));
+  for (std::vector<BootTag>& of_group : told_) of_group.resize(boots_.servers());
+  for (int server = 0; server < boots_.servers(); ++server) {
+    const auto knows = [&](const std::vector<BootTag>& of_group) {
+      return of_group[server] == boots_.of(server);
+    };
+    // One that is idle, and has restarted with no store, is thus left to serve nobody.
+    if (boots_.is_idle(server) || std::ranges::all_of(told_, knows) ||
+        boots_.silence_of(server) > protocol::Silence::kServer)
+      continue;
+    if (!roll.admits(server)) {
+      due_ = boots_.now() + 1;
+      continue;
+    }
+    const auto tell = [&](const auto& message) {
+      servers_.tell_groups(NodeId::server(server), site, message);
+    };
+    if (tenure_.number != 0) tell(tenure_);
+    if (renews_) tell(protocol::LeaseRenewal{static_cast<std::uint16_t>(site)});
+    tell(protocol::LeaseGrant{static_cast<std::uint16_t>(site), number(), boots_.members().version,
+                              boots_.of(server)});
+  }
+}
+
+}  // namespace ranpool::upper

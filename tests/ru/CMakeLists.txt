@@ -1,1 +1,0 @@
-ranpool_test(ru ONE_THREAD ranpool::stage)

@@ -1,0 +1,1 @@
+ranpool_test(site ONE_THREAD ranpool::stage)
