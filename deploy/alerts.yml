@@ -1,8 +1,5 @@
 # Prometheus alert rules. Each one's description says what to do.
 #
-# A page is for data that is lost, in doubt or short of a copy, or for service that users lack. A cause is a ticket,
-# since its symptom pages if it has one.
-#
 # They work at any scrape interval up to a minute. A short window may then hold too few samples for a rate, so
 # `rate(x[30s]) or irate(x[3m])` falls back on the last two.
 groups:
@@ -18,7 +15,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has named acknowledged blocks to its application as lost"
-          description: "Find the blocks in the upper node's log. Then look for power or a host that the site shares with its servers, since it lost its memory together with the other copies. The application has been told, and traffic goes on."
+          description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
       - alert: RanpoolBlocksMissing
         expr: ranpool_missing_blocks > 0
         labels: {severity: page}
@@ -30,7 +27,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A loss cannot be ruled out at {{ $value }} sites of {{ $labels.node }}"
-          description: "Bring back the nodes that the upper node's log names, and this clears when they answer. If they cannot, or the log awaits none, run `ranpool pool accept`."
+          description: "The upper node's log names who is awaited and who has restarted. It clears when they answer. If that cannot happen, run `ranpool pool accept`."
       # This too often comes just after a start.
       - alert: RanpoolSiteVouchesAlone
         expr: >-
@@ -40,40 +37,40 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A site of {{ $labels.node }} has paused or restarted, and too few servers can vouch for that time"
-          description: "Find the site in the upper node's log. Nothing is lost, unless its host was put back from a snapshot of its memory. This clears after 15 minutes."
+          description: "The upper node's log names it. Nothing is lost, unless its host was put back from a snapshot of its memory. This clears by itself."
       - alert: RanpoolLedgerBehind
         expr: ranpool_ledgers_behind > 0
         labels: {severity: page}
         annotations:
           summary: "The application of {{ $labels.node }} has gone back, or was adopted, for {{ $value }} sites"
-          description: "Recover the blocks that it had synced from other storage if you can, since they may be gone or come again. Then run `ranpool pool accept`. This can come back when a server restarts with spooled blocks from after the backup."
+          description: "Blocks that it had synced may be gone, or come again. Recover them from its other storage if you can, and then run `ranpool pool accept`."
       - alert: RanpoolAwaitsInit
         expr: ranpool_awaits_init > 0
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} finds no trace of {{ $value }} sites, and does not serve them"
-          description: "If they are new, run `ranpool pool init`. Otherwise the application's storage and the pool map's store have both been lost: mount or restore the storage, and restart the node. If it is gone for good, so are its blocks, and `ranpool pool init` begins anew."
+          description: "If they are new, run `ranpool pool init`. Otherwise the application's storage and the pool map's store have both been lost."
       - alert: RanpoolUpperAwaitsTurn
         expr: ranpool_awaits_turn > 0 unless ranpool_awaits_init > 0
         for: 10s
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} serves nobody until it has its ledgers and the pool map's store"
-          description: "Read its log, and bring back the map's store if that is away. Otherwise find out why its application has not answered or synced."
+          description: "Its log says why the store is away. Otherwise its application has not answered or synced."
       - alert: RanpoolSitesFailedOver
         expr: ranpool_sites_covered > 0 or increase(ranpool_sites_taken_over_total[5m]) > 0
         for: 10s
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has taken sites from an upper node that fell silent"
-          description: "Start the node that its log names, and the sites go back by themselves. If that is gone for good, remove it from the pool map."
+          description: "Its log names that node. Start it, and the sites go back by themselves, or remove it from the pool map."
       - alert: RanpoolSitesCannotMove
         expr: ranpool_sites_declined > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} cannot take {{ $value }} sites, since it cannot read their latest ledgers"
-          description: "Read the cause in its log, and give it the storage that the others have. If that was restored, run `ranpool pool adopt` for this node, with --empty only if a ledger is gone for good. If a log is damaged, mend it, and restart the node so that it tries again at once. The sites have no service if their last upper node is down."
+          description: "They have no service if their last upper node is down. Its log has the cause. Give it the storage that the others have. If it has that, and that was restored, run `ranpool pool adopt` for this node. Add --empty only if a ledger is gone for good."
       - alert: RanpoolLedgerHalfFull
         expr: ranpool_ledgers_half_full > 0
         labels: {severity: ticket}
@@ -85,21 +82,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} runs at {{ $labels.instance }}, though another has taken its place"
-          description: "Let it hand over its blocks and exit with 4. Then keep that host from starting it again."
+          description: "It hands over its blocks, and exits with 4. Keep that host from starting it again."
       - alert: RanpoolUsersWaiting
         expr: ranpool_orphaned_users > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Users of {{ $labels.node }} have lost their site, and cannot be ended yet"
-          description: "Bring back the silent servers with their spools, since they may hold those users' last blocks. If you cannot, `ranpool pool remove --force` them."
+          description: "Silent servers may hold their last copies. Bring those back with their spools, or `ranpool pool remove --force` them."
       - alert: RanpoolSiteJoining
         expr: ranpool_joining > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} carries no uplink until its upper node answers"
-          description: "Bring back the site's upper node. If that runs, mend the path to it, and see that it reaches the map's store."
+          description: "Bring back the site's upper node, or mend the path to it."
       - alert: RanpoolKeptMemoryFull
         expr: >-
           (rate(ranpool_refused_kept_total[30s]) or irate(ranpool_refused_kept_total[3m])) > 0
@@ -108,14 +105,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has no room for the third copy of new blocks"
-          description: "Bring back the application, which is away or slow to sync, and reboot no site's host meanwhile. A larger `radio.kept_mb` bridges longer."
+          description: "The application is away, or slow to sync. Bring it back, and restart no site's host meanwhile. A larger `radio.kept_mb` bridges longer."
       - alert: RanpoolThirdCopyDoesNotDecode
         expr: (rate(ranpool_recalls_failed_total[30s]) or irate(ranpool_recalls_failed_total[3m])) > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has the last copy of a block that no server decodes"
-          description: "Start a server with the decoder and `decoder.max_iterations` that passed the block. Its user waits until then. Removing the site with `--force` gives the block up."
+          description: "Its user waits. Start a server with the decoder and `decoder.max_iterations` that passed it. Removing the site with `--force` gives the block up."
       # A node with an older map may still take a member for a spare.
       - record: ranpool:spare:latest
         expr: >-
@@ -134,18 +131,17 @@ groups:
           unless on (instance) label_replace(ranpool:spare:latest{address!=""}, "instance", "$1", "address", "(.+)")
           unless on (instance) (ranpool:member:last and on (member) ranpool:spare:latest)
         for: 10s
-        # Other servers do a server's work. A DU that is down has no node left to tell of its cells.
-        labels: {severity: '{{ if match "^server-" $labels.member }}ticket{{ else }}page{{ end }}'}
+        labels: {severity: page}
         annotations:
           summary: "{{ or $labels.member \"The run\" }} does not answer at {{ $labels.instance }}"
-          description: "Restart it, or replace its host if that is dead. A `drained` or `out` node raises none."
+          description: "Restart or replace it. A `drained` or `out` node raises none."
       - alert: RanpoolNetworkFault
         expr: ranpool_link_down + ranpool_hears_nobody + ranpool_narrow_paths + ranpool_multicast_gaps > 0
         for: 30s
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has no link, hears nobody, or loses full packets or multicast: its log says which"
-          description: "Read the node's log, which names the path and the likely cause. Check that path's cable, MTU and IGMP querier."
+          description: "The node's log names the path and the likely cause."
       # A block has one copy for microseconds in the ordinary way, so a single scrape proves nothing.
       - record: ranpool:single_copy_blocks:least
         expr: >-
@@ -159,7 +155,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} holds blocks that no other server is known to hold"
-          description: "Do not stop this server. It reaches no partner, so mend its link, or bring back a server in another failure domain."
+          description: "The server reaches no partner. Do not stop it. Bring back a server in another failure domain, or mend its link."
       - alert: RanpoolMissingDeadlines
         expr: >-
           sum(rate(ranpool_missed_total[1m]) or irate(ranpool_missed_total[3m]))
@@ -170,7 +166,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of admitted attempts miss their deadline"
-          description: "Read `missed_by_cause_total`. For `no_grant`, check the servers, links and clocks. For `unsent`, check the site's host. For `no_verdict`, look for packet loss or a server that stalls."
+          description: "Look at the cause. `no_grant`: servers, links or clocks. `unsent`: the site's host. `no_verdict`: loss, or a server's stalls."
       - alert: RanpoolPlansUnanswered
         expr: >-
           sum(rate(ranpool_refused_for_no_answer_total[1m]) or irate(ranpool_refused_for_no_answer_total[3m]))
@@ -181,7 +177,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Sites refuse {{ $value | humanizePercentage }} of attempts because no server answers in time"
-          description: "Find the sites by `refused_for_no_answer_total`. Check that their servers run and are not swamped, and then their links and clocks."
+          description: "Servers are down or swamped, a link is cut or slow, or a site's clock is wrong."
       - alert: RanpoolSiteUnserved
         expr: >-
           (rate(ranpool_missed_total[30s]) or irate(ranpool_missed_total[3m]))
@@ -191,7 +187,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has traffic, and none of it is acknowledged"
-          description: "Read its `refused_for_*` counters and the open tickets. If its blocks are missed, or refused for `no_answer`, check the site's servers, link, key, settings and clock."
+          description: "If its blocks are refused, its `refused_for_*` counters say why. Otherwise check the site's link, key, settings and clock."
       - alert: RanpoolServerSick
         expr: label_replace(count_values("server", (ranpool_sick_server > 0) - 1), "server", "server-$1", "server", "(.+)")
         for: 10s
@@ -199,13 +195,6 @@ groups:
         annotations:
           summary: "{{ $value }} sites avoid {{ $labels.server }}, which loses or delays far more than other servers"
           description: "Check its cable, port and host, or drain it. Sites take it back by themselves once it is well."
-      - alert: RanpoolPairsInOneOffice
-        expr: sum(ranpool_pairs_in_one_office) > 0
-        for: 30s
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $value }} pairs of servers share an office, whose loss would take both copies of their blocks"
-          description: "Another office is down, cut off or drained. `ranpool pool status` names the sites. Pairs span offices again once its servers are back. If it stays away, remove them with `ranpool pool remove --force`."
       - alert: RanpoolCellDecodesNothing
         # The gauge finds one carrier beside others that work. The rates find a site with too little traffic for it,
         # unless most of its failures are grants that nobody used.
@@ -219,7 +208,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Every block of a carrier of {{ $labels.node }} fails its check"
-          description: "Check the antenna, the radio's timing and interference, since the samples arrive in time. Then check that the MAC and the phones agree on RNTI, scrambling and MCS."
+          description: "Its samples arrive in time, and do not decode. Check the antenna, the radio's timing and interference, and that the MAC's RNTI, scrambling and MCS are the devices'."
       - alert: RanpoolDeliveryStalled
         expr: >-
           sum(rate(ranpool_delivered_total[1m]) or irate(ranpool_delivered_total[3m]))
@@ -228,7 +217,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Under half of the acknowledged blocks reach the application"
-          description: "Read `held_blocks` of each server and upper node, to see where they wait. Then look in the upper nodes' logs for one that is away or behind."
+          description: "Blocks wait for an earlier one, or for an upper node that is away or behind. Look at `held_blocks` of each server and upper node, and at the upper nodes' logs."
       - alert: RanpoolDownlinkBlank
         # Against one upper node's share of what airs, so that a large pool does not hide one site.
         expr: >-
@@ -239,7 +228,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanize }} downlink slots a second of {{ $labels.node }}'s sites have data, and do not air"
-          description: "If `downlink_shed` rises, add cores or link. If `downlink_rejected` does, mend the application's blocks. Otherwise find the site that is down, or whose `rx_late` or `slots_refused_by_radio` rises or `slots_aired` falls, and check its link and clock."
+          description: "`downlink_shed` means too few cores or too little link, and `downlink_rejected` the application. Otherwise look for a site that is down, or whose `rx_late` rises or `slots_aired` falls, and check its link and clock."
       - alert: RanpoolDownlinkNotSubmitted
         # A thousandth of one carrier's slots.
         expr: (rate(ranpool_downlink_not_submitted_total[1m]) or irate(ranpool_downlink_not_submitted_total[3m])) > 2
@@ -254,43 +243,43 @@ groups:
           and ranpool_held_bytes
           unless (min_over_time(ranpool_held_bytes[30s]) or ranpool_held_bytes) <= ranpool_held_limit_bytes / 16
         for: 10s
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} refuses blocks because those it holds are not being confirmed"
           description: "Bring back the upper node. Stop no server until `held_bytes` has fallen."
       - alert: RanpoolDiskSick
         expr: ranpool_disk_sick > 0
         for: 10s
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} acknowledges nothing, since its disk is slow, full or failing"
-          description: "Check the disk, for which ACKs wait (`pool.ack_after: disk`). If `spool_bytes` is near `spool.mb`, bring back the upper node. Its sites use other servers meanwhile, if there are any."
+          description: "ACKs wait for this disk (`pool.ack_after: disk`). Its sites use other servers if there are any. Check the disk. If `spool_bytes` is near `spool.mb`, bring back the upper node."
       - alert: RanpoolSpoolBehind
         expr: (rate(ranpool_spool_overdue_seconds_total[30s]) or irate(ranpool_spool_overdue_seconds_total[3m])) > 0.01
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "A power cut would lose more of {{ $labels.node }}'s blocks than the spool's bound allows"
-          description: "Bring back the upper node, since old blocks are in memory only. If `spool_bytes` is near `spool.mb`, the spool is full. Otherwise its disk is slow or failing."
+          description: "The spool is full (`spool_bytes` near `spool.mb`), or its disk is slow or failing, so old blocks are in memory only. Bring back the upper node."
       - alert: RanpoolSpoolTrouble
         expr: rate(ranpool_spool_errors_total[5m]) > 0 or ranpool_spool_foreign_files > 0 or ranpool_spool_unread > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} cannot write its spool, or cannot use files that are in it"
-          description: "Read the server's log, mend the cause, and restart it. Put back a disk that is missing, and add any newer files to it. Move files from under an earlier --spool with `mv -n`, and renumber any whose number is taken. Mend or delete a damaged file. Delete files of another `epoch_ns` once that pool is gone. If a spool is gone for good, remove the server's `NODE.spools`."
+          description: "Check the disk. Unusable files may hold blocks of an earlier configuration: go back to it, or delete them."
       - alert: RanpoolSettingsDisagree
         expr: (rate(ranpool_mismatched_datagrams_total[1m]) or irate(ranpool_mismatched_datagrams_total[3m])) > 0
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} hears a node with other settings; its log says which and how"
-          description: "Read the node's log, which names the other node and the setting. Copy the configuration again, and restart the node that had it wrong."
+          description: "The node's log names the other node and the setting. Copy the configuration again."
       - alert: RanpoolRefusing
         expr: sum(rate(ranpool_refused_total[5m])) / sum(rate(ranpool_refused_total[5m]) + rate(ranpool_acked_total[5m]) + rate(ranpool_failed_total[5m])) > 0.01
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "The pool refuses {{ $value | humanizePercentage }} of attempts"
-          description: "Read the sites' `refused_for_*` counters, and add the resource that they name."
+          description: "The sites' `refused_for_*` counters say what the pool is short of."
       - alert: RanpoolOutsideWindow
         expr: >-
           ((rate(ranpool_rx_early_total[1m]) or irate(ranpool_rx_early_total[3m]))
@@ -300,14 +289,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Samples reach {{ $labels.node }} outside their window"
-          description: "Check the clocks. If the samples are late, also look for a queue on the link."
+          description: "Early means clocks. Late means clocks, or a queue on the link."
       - alert: RanpoolHostStalls
         expr: rate(ranpool_stalled_seconds_total[5m]) > 0.001
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} is behind its schedule {{ $value | humanizePercentage }} of the time"
-          description: "Drain and stop the node, and run `ranpool doctor` on its CPUs."
+          description: "Stop the node and run `ranpool doctor` on its CPUs."
       - alert: RanpoolBadDatagrams
         expr: >-
           (rate(ranpool_rejected_datagrams_total[1m]) or irate(ranpool_rejected_datagrams_total[3m]))
@@ -316,27 +305,27 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} drops forged, damaged or replayed datagrams"
-          description: "Capture on the node's port to find the source. Look for a wrong key, a damaged link or an attack."
+          description: "A wrong key, a damaged link or an attack. Capture on the node's port to see the source."
       - alert: RanpoolKeysBehind
         expr: ranpool_key_version{kind!="site"} < on (job) group_left max by (job) (ranpool_key_version)
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has older keys than other nodes"
-          description: "Copy the newest `master` to its host. Until then it may accept a revoked key, or be cut off."
+          description: "It may accept a revoked key, or be cut off. Copy the newest `master` to its host."
       - alert: RanpoolKeyFileRefused
         expr: ranpool_key_file_refused > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} refuses its key file"
-          description: "Read the cause in its log, and copy the newest file to its host before it restarts. If your `master` lacks an earlier revocation, repeat that `ranpool keys revoke`. If the map's store names a wrong key, stop the pool and run `ranpool keys enter`."
+          description: "Its log says why. Copy the newest file to its host before it restarts."
       - alert: RanpoolOutOfMemory
         expr: (rate(ranpool_out_of_memory_total[1m]) or irate(ranpool_out_of_memory_total[3m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} drops work for lack of memory"
-          description: "Lower the load or `pool.held_mb`, since the node's arena is full."
+          description: "The node's arena is full. Lower the load or `pool.held_mb`."
       - alert: RanpoolClockOffset
         # The only site measures itself against the servers' hosts, and all others against it.
         expr: >-
@@ -354,13 +343,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} cannot follow the pool map"
-          description: "Mend the cause that its log names, and restart no site or upper node until then. Traffic goes on, but `ranpool pool` does not reach that node."
+          description: "The log says why. Traffic is unaffected, but `ranpool pool` does not reach that node, and an upper node cannot restart."
       - alert: RanpoolStateUnsaved
         expr: ranpool_state_unsaved > 0
-        labels: {severity: ticket}
+        labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} found its state folder full, so its next crash is as a reboot"
-          description: "Make room in the `--state` folder. Then drain the node, restart it, and add it again."
+          description: "Make room in the `--state` folder. Then drain the node and restart it."
       - alert: RanpoolHistoryDropped
         expr: rate(ranpool_history_dropped_bytes_total[5m]) > 0
         labels: {severity: ticket}

@@ -92,16 +92,7 @@ A faster disk is written more, since each write is padded to a page. The servers
 | stretched 10 times | memory | 100% | 0.5% | 276, 849 | |
 | stretched 10 times | disk | 98.7% | 80% | 836, 1,532 | 2,608 us |
 
-**Live, on an idle host.** These are with `ranpool run small` at true time on an idle 32-vCPU AMD EPYC. All three servers shared one virtual disk, on which a write took 520 to 670 us. Each row has three runs of 6 or 8 s.
-
-| `pool.ack_after` | `harq.deadline_us` | Refused | Slots on time | Verdict, p50 | Verdict, p99 |
-| --- | --- | --- | --- | --- | --- |
-| `memory` | 2,000 | none | 100% | 603 to 659 us | 954 to 1,003 us |
-| `disk` | 2,000 | all | | | |
-| `disk` | 6,000 | 0.05 to 5.4% | 99.99 to 100% | 1,495 to 1,532 us | 2,367 to 2,469 us |
-| `disk` | 10,000 | up to 0.11% | 99.99 to 100% | 1,620 to 1,654 us | 2,357 to 2,383 us |
-
-With the default deadline, `disk` refused all of `small` and of `busy-hour` at two carriers a core, in three runs each, while `memory` refused 0 to 0.3%. A write took 667 to 732 us there, against the 307 that are allowed. With a deadline of 6 or 10 ms and 32 HARQ processes it carried the whole load and kept promise 5, at 86 to 93 MB/s for 240 Mbit/s.
+**Live, on an idle host.** [The manual](../docs/ack-after-disk.md) has the table. With the default deadline, `disk` refused all of `small` and of `busy-hour` at two carriers a core, in three runs each, while `memory` refused 0 to 0.3%. A write took 667 to 732 us there, against the 307 that are allowed. With a deadline of 6 or 10 ms and 32 HARQ processes it carried the whole load and kept promise 5, at 86 to 93 MB/s for 240 Mbit/s.
 
 `dd` took only 167 us for a synced direct write of 16 kB over old bytes on that disk, and 291 us to append one. Why the spool takes two to four times that was not traced. Three or four servers and the run's history shared the disk, and the first files still grow. So the default deadline may be within reach of this disk, and that is the next thing to measure.
 

@@ -211,19 +211,3 @@ Searches in which every schedule is an overload, with the draw changed for the p
 With the MTU always 1500, 1 of the 6,000 used while fixing still fails. It has a network core and copied soft bits.
 
 Twelve simulated soaks of 3 s on servers of one core had late slots within their surges in ten before, and in one now: 99.84%, when one of three servers was paused while another drained.
-
-## What a server keeps back
-
-Nodes that bear a load without granting it bound it at its sender. A standby whose port or cores are overbooked has the site take back a slot's grants. An upper node whose thread is full tells each site how many blocks it may send. A site also refuses what no server has answered by the slot's end.
-
-Each site has a fair share of the pool, and sites within their share go first. So a surge at some sites takes little from the others. A few of every site's oldest blocks go before all, so that no site starves. Under a lasting TDD load, narrow blocks go first and then the widest, which shortens the longest waits.
-
-A server keeps enough time to do its partner's work after a crash, and to receive a surge of the downlink. While a partner stays down, the first of those carries its sites and is not kept again, so a second crash on a full pool can make a few slots late. Under the TDD pattern `DDDSU`, most or all of the uplink also comes in one slot of five. For these reasons, a pool may refuse while its cores look idle.
-
-Under TDD, the servers add up each uplink slot's plans. If its samples all fit the switch's queue, the sites then send them as fast as the links allow, and decoding starts sooner.
-
-A server also keeps some time for errors in its estimates. Under TDD, a load that has lasted for about 100 ms may use that time, because the idle slots that follow absorb any error. A surge takes it back at once. A server whose results are nearly late because of its load grants less for a while, but a single stall does not have that effect.
-
-- A site's plan can grow by only a quarter, plus at least 16 blocks, from one slot to the next.
-- An upper node hands a server at most 20% of its port in one slot. Each core takes at most 396 kB of that, or 127 kB at an MTU of 1500. The node leaves the rest of the downlink blank.
-- If the application takes milliseconds for every block, its upper node rests between blocks, and its sites refuse the uplink that does not fit. About a tenth of the downlink is still blank, and more if a block takes over 6 ms.

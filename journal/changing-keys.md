@@ -56,11 +56,3 @@ a step would cut them off. So each node reports its version of the configuration
 **Later.** The files alone let a node that started with an old one accept a revoked key. So [the store names the key](the-store-names-the-key.md) too.
 
 **Not solved.** The simulator seals no ordinary datagram, so the search draws no change of keys.
-
-## Stores that are away, and nodes that are off
-
-A node that is off holds up steps 2 and 3. Pass over it with `--without server-3`, and give it the newest file before it starts. While the map's store is down, use a server's folder as `DIR`, and pass over removed nodes and spares too.
-
-Step 3 records the new key in `DIR` and in the map's store, so the pool may be stopped throughout. If it says that it could not, run it again when it can. Until then, a node refuses the old key only once it or another has the new `master`. The step is refused if it can write to neither and passes over every node that has `master`.
-
-The map's store and each node's folder record the master key and the revocations, so a start with an older `master` lets no key back in. Running nodes read that record each second. A node that starts serves no site until the store, or a peer that has `master`, has told it which keys are revoked. A server takes the sites' third copies meanwhile, even under a revoked key that it does not know of.

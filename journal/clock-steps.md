@@ -53,9 +53,3 @@ Moving a site only as far as was proved had been meant to prevent that. It now m
 | A server or upper node differs by less from most of five sites | takes their time. Sites that have been silent for 80 ms do not count. It asks every 20 ms, and goes back in steps of 20 ms at most. An offset below the fibre's delay moves nothing |
 | A site differs by less from its servers | keeps to its host's clock if that is within 20 ms of their time. Otherwise it takes theirs, unless they come to it within a round |
 | Most hosts are ahead of the pool for 1 s, or at all before slot 0 | the pool jumps to their time |
-
-## Leap seconds and lone sites
-
-Being on time depends on the clocks, so run PTP. The pool's time never goes back, and nodes run on through a step of their host's clock. After a leap second, the pool stays a second ahead until all of its hosts have been down at once for some seconds. Each node keeps that lead in `DIR/NODE.lead`.
-
-One site of several cannot move the pool's time. If it is far ahead, it stands still until the pool has caught up, or until you stop it, delete that file and reboot its host. Servers that reboot beside one running site believe it as far as their saved lead goes. If its host's clock differs from theirs too, they wait for a second site.

@@ -58,11 +58,3 @@ All figures are simulated, on seeds 1 and 2 of each case.
 The blank slots that remain are the site's own stall, and about 0.45 s until it counts as neglected. A drain of one lightly loaded server took at most 20 ms, against 16 ms, on one seed and in steps of 2 ms.
 
 With the rule alone, none of 2,900 `ledger` schedules failed, and none of 1,200 of the kinds `faults`, `disasters` and `stale`. The models in `tests/model` leave out drained and added servers, so they say nothing of it.
-
-## What each change waits for
-
-- A server that joins or returns waits until each site may use it. That needs the site's upper node, and the map's store for a server that was drained or is new.
-- A draining server waits until each site has moved, and has dropped it from the servers that it may use. While the site's upper node is away, the move is enough. It also waits while too few others are alive, or while it has spool trouble.
-- A draining upper node waits until each site has answered another upper node. It takes back a site that no other reaches, even after it has drained.
-
-A site that is down holds nothing up for more than a second. Its own two servers also count it as down if it says that it hears neither. If a faulty site holds up a node, stop it or remove it. A drained site carries no traffic.

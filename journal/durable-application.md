@@ -40,9 +40,3 @@ If a host loses the end of its history, the ledger that it finds is not in the h
 - The epoch in a 0.6.0 checkpoint is big-endian, and the cursors beside it are not. The import was wrong about that until it was tried on a file that 0.6.0 had written, which is now in `tests/released`.
 - Under `ranpool run --outside`, a program with an empty log was silent until the run ended, where 0.6.0 refused it at once. It now exits with 4, as it does by hand. Such a run has no epoch, so an earlier run's log was accepted too. The first life now requires empty ledgers.
 - A server whose disk was emptied says that it cannot read all of its spool, until its operator removes `NODE.spools`. If all servers say so, a rebooted site's users wait for that. The audit's drill passed on 0.6.0 without that step, and now takes it.
-
-## Whose log a folder is
-
-`Pool::run_upper` calls an `upper::Application`. `DurableApplication` is a ready-made one. It keeps a log in a folder, and hands each block to your `Receiver` exactly once, through crashes and power cuts. A start that is refused for an old or empty log makes no call of the `Receiver`. Nor does one on another node's log, which throws `InputError`. A log that no node has run on yet belongs to any node of whose sites it has an imported cursor, or to any node at all if it has none. So import only a node's own cursors into its folder. Set `AttachOptions::on_loss` to learn at the end of a run that blocks may be lost, and then exit with 1. Implement `upper::Application` yourself only to keep blocks in a database of your own.
-
-Choose this before the first start, since a log that is not shared cannot be split. To change later, drain the sites, start each upper node once on the new folder so that it is refused, and adopt that folder with `--empty`. Each record is written and synced twice there, so that no takeover waits for a file that a dead host keeps locked. On NFS, mount the folder with `lookupcache=none` and `noac`. Only local folders and MooseFS have been tested.

@@ -30,7 +30,3 @@ An empty ledger for a site with no turn writes its random mark into the applicat
 An operator who gives `init` to a wiped pool has said that it is new, and is not paged again. Neither is one who puts the command into a unit. The manual and the alert warn of both.
 
 A pool of 0.7.1 that has served has its turns, and imported cursors are not an empty ledger, so neither needs the command.
-
-## The mark that `init` admits
-
-A pool that has lost every disk and its store looks like a new one. So an upper node that finds an empty ledger for a site that the store does not know leaves a random mark in the application's storage, shows it in the store, and waits. `ranpool pool init` admits only the marks that are waiting, so no copy of the folder or of the store can admit storage that is wiped later. The node serves its other sites meanwhile.

@@ -27,7 +27,7 @@
 
 | test | before | now |
 | --- | --- | --- |
-| `docs.operations` | stretched 20 times | meant to be 100, by a mark that [never reached the page](#the-third-refusal) |
+| `docs.operations` | stretched 20 times | 100, by a mark that slows the page's own commands |
 | `package.outside` | 40 | 200 |
 | `launch.RunTest.DamagedAndMisrouted...` | 200 | 800 |
 | `RuntimeTest.AServersLongTurnDoesNotLookLikeSilence` | 100 us of a turn of 5 ms | 50 ms of 2.5 s |
@@ -48,42 +48,3 @@ The test now waits until both sites have joined and have no unsafe user. The fai
 A marked simulation fails when its seed stops showing the bug, and today's changes of timing did that to two. The open schedules of T2 now search 24 seeds.
 
 **A wrong guess.** That such failures are all the tests' fault. Two were bugs of the product, which a stall of the host had played for us.
-
-## The third refusal
-
-Three tests failed in CI on a host that stalled, and two more had failed once before. They were played at a load average of 40 to 180 on 32 CPUs, and under `stall.py`. All pools ran in stretched time.
-
-| test | cause | fix | plays passed, before and after |
-| --- | --- | --- | --- |
-| `Upgrade.AConfiguredFolderCarriesTraffic`, under ThreadSanitizer | No node hung. The release's traffic lasts 1.2 s on the wall, and a slow start left nothing to deliver. `eventually` counted 80,000 tries, each of which read six files, so it outlasted the test's limit | The traffic goes on until both sites have aired and ten blocks are delivered. `eventually` also ends by the clock, and a stop has a limit and names its node | 14 of 18, and 19 of 19 with the sanitized nodes under the optimised test |
-| `docs.operations` | `ranpool check` found promise 5 broken. The page ran at a stretch of 20, since the mark that was to slow it had never been put on it | The page's runner shortens `configure` as it does `run`, to 0.03 s at 200. The mark is deleted | 0 of 4, and 2 of 2 with stalls of 1 s |
-| `uplink_surge_leaves_another_sites_downlink_on_the_air` | **The product.** [A run of deliveries had no break](slow-application.md#runs-of-shorter-calls) for the downlink | There. The test is unchanged | 2 of 3, and 4 of 4 |
-| `rolling_restart_names_the_site_whose_roll_lacks_a_server` | **The product,** in three ways. Each break in a wait began its 500 ms anew. `drain --wait` asked for the cause in such a break. And [a stalled site passed for one that had moved](bugs/H2901-rolling-restart-unknown-to-the-upper-node.md) | A wait and its gauge last through short breaks, and a site that stays must be silent for longer. The test is unchanged | 0 of 2, and 12 of 12, with stalls of 0.3 and 0.5 s |
-| `ack_comes_after_a_long_fade` | A step waited for failures at the second pair. But blocks that the first pair had heard can pass there: up to 20 of 28 did. In two plays of ten every open block had been heard, and in the failed play's log the site's attempts end | The step also ends when no block is open | Not reproduced in 10. 3 of 3 |
-
-That CI kept no output of the first two, so their causes are those that showed here with the same symptom. `scripts/test` now ends with each failed test's assertion.
-
-### The hunt
-
-| played, before these fixes | passed | the rest |
-| --- | --- | --- |
-| 338 live tests of the optimised build, with all processes stopped for 0.7 s about every 2 s | 332 | Three runs wanted exit status 0. One had events 0.4 s apart, and a fifth test repeats two of these over DPDK. In the last, a joining node gave up on etcd after 3 s on starved CPUs, which is left so |
-| 93 fault tests that compare rates, count in windows or are new, with stops of 0.5 s | 89 | The rolling restart above. `only_site_slews_to_the_true_time`, in which a stall makes the mock's slew a step, is now stretched like its siblings. `faded_ues_leave_room_for_the_others` wants 400 attempts with few refusals, and is left so. One was ended by a signal, and passed in another play |
-| 102 live tests of whole pools under ThreadSanitizer, beside the machine's load alone | 102 | |
-| `clock_steps.*` and `namespaces.*`, with stops of 0.5 s | 5 of 17 | They allow for 10 to 15% of lost slots, and these stops take a fifth of the time. They are left so, but for two that also asked for promise 5 |
-
-**No stretch outlasts every stall.** A run of a hundred slots breaks promise 5 once the rig is late in two, whatever the pool does. So each live run that must exit with 0 now goes through `tests/support/but_for_the_host.py`. It takes status 1 only if the rig was late, the other promises hold, and the checker puts no miss down to the pool. The four C++ tests that had failed and three pages then passed under stalls of 0.7 and 1 s, in one or two plays each.
-
-**A wrong guess.** That the surge test only compared rates on a noisy host. Its 20% of room was nearly all spent by the product.
-
-## The last full run
-
-The host took up to 56% of the CPUs' time, and three tests failed.
-
-| test | cause | now |
-| --- | --- | --- |
-| `server.LongSearch.TheSiteHearsOfIt...`, under AddressSanitizer | It ended in mid-search, and the stage drops a job without its destructor. That read as a leak | It also waits for the search to end |
-| `faults.failing_disk_of_one_of_two_holders...` | Three blocks had an ACK while a disk failed. On starved CPUs that came in 2 of 78 plays. The two such blocks that were traced had been sent, and had missed their verdicts, over 20 ms before the disk failed. So both disks could have had them, which was not checked | It lets the site finish its blocks before the disk fails. It then allows no ACK from that moment on, where it counted only from the first refusals |
-| `faults.accept_ends_the_page...` | [W7300](bugs/W7300-accepted-page-returns-for-a-moment.md), in the product, which is open | It waits for the moment to pass, which is looser. A new marked test has the strict demand |
-
-A second model read these. It asked for that marked test. It also objected that the disk now never fails with blocks in flight, and that the old test is not proven wrong. Blocks whose sync fails are still sent again, since the first after the fault are admitted. The objection otherwise stands.

@@ -110,9 +110,3 @@ It starts with 6 bytes: the first PRB 16, the PRBs 16, the MCS 8, and two bits e
 That is all of a short form. Any other PDU has 255 for its MCS, and its other fields follow the entry in 41 bytes.
 
 A server checks each PDU by the same rules as its site did. It does not answer one that breaks a rule, but counts it in `bad_messages` and logs the field. The rest of the plan goes on.
-
-## What a capture shows
-
-So that Wireshark can read it, a capture has one message a frame, and O-RAN's U-plane messages with samples that are widened to 16 bits. The filter `ecpri.type == 2` shows grants, and `ecpri.type == 1` the downlink. Equalised layers have no form in O-RAN's U-plane here, so they are `ecpri.type == 164`, and their grants name the reserved compression method 15.
-
-A raw capture, such as `tcpdump` takes of a link, shows no U-plane. Each packet there starts with the pool's envelope, which is eCPRI type 64. Its samples are in one vendor-specific message, and earlier messages of the packet list their runs and their keyed checks.

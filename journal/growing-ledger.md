@@ -60,11 +60,3 @@ A staged upper node was started on a made-up ledger of eight places, twice for e
 | 1,000,000 digests | 819 and 913 ms | 210 MB | 7.0 and 8.7 us |
 
 A million entries are 120 reboots of a site whose 4,096 places all send in each run. No function had over a tenth of the profile. The reading is on the node's one thread, so a takeover of such a site would hold its other sites up for that long. That is left as a limit.
-
-## What a large ledger costs
-
-The metric `ledger_entries` counts them. On a busy virtual machine, a million entries took about 200 MB of the upper node's memory, and 0.6 to 0.9 s to read. The node serves no other site while it reads a ledger.
-
-The reference application of `ranpool upper` has room for 131,072 entries, and for each site 1,024 more and 16 for each place. It stops in the same way.
-
-- A place can have 134 million users one after another, and one more for each 4 s of the pool's age.

@@ -37,9 +37,3 @@ Someone who ignores `Technology` unread still has LTE rows played as NR; the rep
 A row of totals was any name that began with such a word and had " row" or " site" later, which dropped a site called `Summer Row`. It is now the word alone, or with a count.
 
 Of 316 variants of five sheets, as people and spreadsheets save them, none was misread in silence. Counting letters of other scripts as words, so that a Chinese heading is not read by its `PRB` alone, at first refused full-width brackets.
-
-## Rows that could be read in two ways
-
-Save a sheet as UTF-8, or as UTF-16 with a byte order mark. It may have any usual separator, title lines, a row of units and rows of totals. A row that could be either a total or a site is an error, until you delete it or give it a `site_id`. So is a quoted value whose lines could be rows. A line that could be either a comment or a row, since it begins with `#` and ends inside quotes, is refused too. Put a space after the `#` of a comment. Each command prints what it read and left out. `--set sites=6` plays only the first six sites.
-
-Give measured loads for all 24 hours with `--hours FILE.csv`. A row without a `cell` is for the whole site. Put all such rows at the top of the table. At a site of several cells, one is refused if the row above names a cell that this site has, since that name may have been merged over both rows. Rows between them whose sites have only that cell do not count. A row may give `site_id` and `cell_id` beside the names or in their place, and they must agree with the sheet. The sheet's headings apply here too, and the answer names any column that it left out.

@@ -43,10 +43,3 @@ These are simulated `ledger` schedules from seed 81000000 on. Each build had see
 A new server is fit only once the store has entered it, which takes about 2.5 ms longer in the simulator (est, from the number of probes). Meanwhile each site asked every server in turn, and each server then kept a buffer for that site. `further_servers_take_little_memory_for_each_site` showed it: 3.1 kB for each server and site, against 1.6 in 0.7.1. I first blamed the servers' new questions to the sites, but without those the memory was the same. A heap profile found the buffers.
 
 For its first 20 ms, a site whose own servers answer now asks only its first six. That leaves 2.7 kB. Part of the rest is the book of turns, which each server writes whole as it enters the store, and of which the simulator keeps every version.
-
-## What needs the store
-
-- A site that has drained, rebooted or stopped cleanly, as on SIGTERM, needs its upper node and the store to serve again. So does one that was down while a server drained, or that crashed before its upper node had heard of the drain.
-- A server serves a site only if it has read the store, or has had word from that site's upper node, within the last 0.9 s. An upper node gives that word only while it reaches the store, or hears more than half of the servers in service. So the uplink stops if the store and half of the servers are away together.
-- A server that has started must first be recorded. That takes a sync of the site's application, or the server's own write to the store. One with a new folder, or with a folder that it cannot write, always needs the store.
-- A server's host that has never reached the store has never served, and counts as a new one. If it comes back with its replacement's address, it takes that one's place.

@@ -28,7 +28,3 @@ Offsets of 200 Hz and 300 ns either way were tried with four channels, four rece
 The wrong guess was that Doppler alone was safe, since the model has a term for it. The table shows that the term suits only one antenna.
 
 The limits are cautious. Delays of 2,000 ns agreed too in a smaller sweep, but were not tried with every receiver.
-
-## The exact limits
-
-Both kinds of table refuse a Doppler shift over 200 Hz, or over 100 in a fading channel with an offset. They refuse an offset over 200 Hz, together with a flat channel's Doppler shift, and a delay over 300 ns. The frequencies are halved if any carrier has 15 kHz. They need `radio.samples: frequency`, `decoder.max_iterations: 8`, and samples of 5 bits or more.

@@ -29,17 +29,3 @@ The manual's steps give `adopt` before the node has started on the restored stor
 Tying an adoption to the map's version was dropped on paper: any `add` between the command and the start would have voided it.
 
 An empty ledger has to be refused before it is adopted ([L848](bugs/L848-adopt-before-a-refusal-admits-any-ledger.md)). One case looks just like the manual's steps, and so is let through, with the page that follows every adoption. It is a store that is restored to the moment between an `adopt` and its use, with no `advance`, while the node loses both its folder and its storage.
-
-## The narrow cases
-
-The application records what it has taken in a *ledger*. An upper node exits with 4 if that is empty, is from before the last start of the node or the site, is from before a server was added, or lacks a block that a running server or the site has freed. With shared storage, it runs on if another of its sites is sound, and `RanpoolSitesCannotMove` fires.
-
-If the site and servers of two failure domains are silent or have lost their memory, as after a power cut, nobody can show that the ledger is the latest. The node waits up to a second for them. It then raises `RanpoolLossNotRuledOut`, and resumes the application from that ledger.
-
-`adopt` counts once, and only for that node: for its sites, and for those that it has tried to take. If the node has just been refused with an old ledger, it counts only for that ledger. A node that runs on the latest ledger cancels it.
-
-An empty ledger may only lack its mount, so a plain `adopt` never admits one. If the storage is gone for good, or the backup lacks a site, start the node once so that it is refused. Check the mount, and then add `--empty` in step 2. That admits a backup or the very storage that was refused. If other empty storage is refused after that, a second `adopt --empty` admits any storage, even one that was never refused, so check the mount again. With shared storage, name the upper node that was refused, since a site's name covers an empty ledger only for the node that has the site.
-
-`accept` clears the pages that `ranpool pool status DIR` shows at that moment, and prints them. A page that comes or changes later needs another. If servers of two failure domains are silent or were replaced, the page stands for a second more, so that those that are cut off stop acknowledging blocks. The users that the page was about end as unsettled.
-
-While most servers are silent or were replaced, `accept` refuses and names them. Servers that have ever been added or drained do not count among the rest. If their old hosts run on beyond a cut with an earlier upper node, they go on acknowledging blocks, and no node on your side can see that. Bring them back, or make sure that they are off and add `--powered-off`. A host that was replaced on a shared folder passes for one that has restarted, so make sure of that one yourself.

@@ -103,7 +103,7 @@ The checker was given 19 planted errors in each of two records, and found 18 and
 ### The three flags
 
 - **`odd`, 380131: a site was never served again.** That was [H3800](bugs/H3800-site-stays-60-ms-ahead.md), which d9d33d96 mends. 0.7.1 has the same code, but held in one play of that seed, since a seed does not fix the timing.
-- **`grow`, 380119: a new site waited for `pool init`.** That command reads the configuration once. If an upper node is added and takes a site while it waits, it exits with 2, and says that the site "is with an upper node that this pool does not have". The harness did not give it again. The run did not keep the command's output, so this is inferred from the logs, and a separate play showed that exit. The harness now repeats the command after that message, as an operator would. The command has since been mended, and reads the configuration again.
+- **`grow`, 380119: a new site waited for `pool init`.** That command reads the configuration once. If an upper node is added and takes a site while it waits, it exits with 2, and says that the site "is with an upper node that this pool does not have". The harness did not give it again. The run did not keep the command's output, so this is inferred from the logs, and a separate play showed that exit. The harness now repeats the command after that message, as an operator would. The message is misleading, and is not mended.
 - **Upgrade, 380200: one block in doubt, behind a gap, at a site that had kept its users.** It came under 0.7.1, before the upgrade. The site crashed with four attempts on the air, and its next run released that user. None of the four had an ACK. The manual allows a block in doubt if its site is lost before it can report the outcome, and the checker does not. By reading, 0.8.0 does the same when the next run lacks the last word. Two runs that aimed at it, with 152 faults, did not show it. The flag stands.
 
 The check was played once more after the last change to the programs, on ff338dca, with one fresh seed of each mix from 391000 on. All 16 held, with 1,399 faults. In two of them 92 blocks were lost with all three of their copies, which the promises allow.
@@ -113,80 +113,7 @@ The check was played once more after the last change to the programs, on ff338dc
 A model that had written none of the changes played 20 runs on be9a82f9, in stretched time on a loaded host. They were one fresh seed of each mix from 738214 on, and four more from 738301. All 20 held, with 1,527 faults and 232,066 acknowledged blocks, of which none was repeated.
 In two runs 312 were lost with all three of their copies, and with a page, which the promises allow. The check judges neither deadlines nor pages, nor promise 5. One run had only 23 ACKs, and shows little.
 
-**One page was needless.** In `calm`, 738225, no storage was restored and nothing was lost. With shared storage, an upper node was put back in and was then silent, and the other took both sites from it. That one at once said that both ledgers had gone back, since each lacked a block that a server had freed.
-A test then gave the same page in the same steps, and [W6000](bugs/W6000-freed-under-the-wrong-term.md) has the cause.
+**One page looks needless, and was not traced.** In `calm`, 738225, no storage was restored and nothing was lost. With shared storage, an upper node was put back in and was then silent, and the other took both sites from it. That one at once said that both ledgers had gone back, since each lacked a block that a server had freed.
+The ledger's code had not changed since the check above. If it is needless it is a wrong answer, so it is the first thing to trace.
 
 2,000 fresh schedules of `faults`, `disasters`, `stale` and `ledger`, from 9910000, passed on the same programs.
-
-## With groups and layers
-
-A model that had written none of the changes played 18 runs on the programs of c721f521, over all 16 mixes and on seeds from 748100, in stretched time on a loaded host. Seven had `radio.combining: radio`, and eleven `pool.largest_group: 0.01`, though it was not confirmed that their sites were divided. They had 1,405 faults and 154,186 acknowledged blocks, of which none was repeated or out of order. Two runs lost 324 blocks with all three copies, and paged. Deadlines, promise 5 and needless pages were not judged.
-
-**One run failed.** In `grow`, 748108, with `pool.held_mb: 0.2`, 199 acknowledged blocks were still undelivered 2.7 s after the faults had healed. The upper node and the servers still held 216, and attempts were refused for memory. It failed again on a replay, and with every antenna, then with no critical line in a log. It held once with the default `held_mb`. That was [H7000](bugs/H7000-mac-insists-on-a-later-block.md): the MAC kept resending later blocks, which a full server refused. 0.7.1 fails that seed too. After the fix it held in four plays, two in each split, with the harness and the checker unchanged. Those were played by the model that wrote the fix.
-
-## With offices and changes under load
-
-A model that had written none of the programs played 60 runs on 752def93, on the fresh seeds 860000 to 860059. **59 held and one was flagged.** That flag was traced to no bug, and it stands. Time was stretched 5 to 15 times, with six runs at once on 20 CPUs of a host that was also compiling. Half of the attempts were refused and 38% of the rest were missed, so nothing here is a timing.
-
-[The harness's changes](paths/record_harness.patch) add three mixes to the 16:
-
-- `offices` loses a whole office with its servers, upper nodes and member of etcd, or cuts the offices apart, among other faults. Etcd has three members. The same faults can be added to any mix.
-- `drill` does one such thing at a time to a calm pool. It stalls the syncs first, wipes the office's disks, and at times reboots a site with it.
-- `change` applies other cores, link rates, fibres, bands and counts of users, among crashes and cuts.
-
-The checker lost no check. It learnt the later numbers of users, and gained the three checks of offices below.
-
-### The promises
-
-| Where | Promise | What this record says of it |
-| --- | --- | --- |
-| README 1, guarantees 1 | Each attempt has one outcome. A block comes intact, and only after its ACK or as in doubt | Held |
-| README 2, guarantees 2 | An ACK needs two failure domains. A block is lost only with its site's host and both holders | Held, with the flag below |
-| README 3, guarantees 3 | Blocks come in order and once. Gaps, ends and recovered blocks follow their rules | Held. No block came twice, even with a flag |
-| Guarantees, the alarm | A loss is never silent | Held. Needless pages are not judged, and 28 runs ended with a page |
-| README 4, guarantees 4 | A site airs its own correct slot or a blank one | Held for 438,193 slots |
-| README 5, the failover table | Deadlines, and the times to notice a fault | Not judged |
-| Offices | Uplink, delivery and downlink go on while an office is lost or cut off | Held at each site in all nine faults of the drills, in the last 0.3 s of each |
-| Offices | Copies span the offices wherever possible | The drills lost nothing in six losses of an office, three of them with a site. A trial did: see below |
-| Offices | Pairs span the offices again once one is back | Held, but for two sites that were avoiding a sick server |
-| Operations | Nodes start in any order, and can be drained, removed, replaced and added under load | Held: no node died by itself, and each site was served at the end |
-| Operations | Cores, links, fibres, bands and users change under load | Held through 117 applied versions. Later users had 41,926 ACKs, and later carriers aired 16,950 slots. That other sites miss no slot is not judged, and the links had no rate or delay |
-| Operations, guarantees | `salvage`, `adopt`, `accept`, `advance`, keys, upgrades, `ack_after: disk`, a DU, and a member of etcd that loses its disk | Not played |
-
-### Counts
-
-The rows overlap. Faults include the operator's commands, as they did above.
-
-| Runs | How many | With under 1,000 ACKs | Faults | Acknowledged blocks | Excused as lost with all three copies |
-| --- | --- | --- | --- | --- | --- |
-| All | 60 | 6 | 4,860 | 556,597 | 836 |
-| Every antenna | 30 | 5 | 2,418 | 270,811 | 69 |
-| Layers | 30 | 1 | 2,442 | 285,786 | 767 |
-| Divided sites | 20 | 0 | 1,572 | 239,951 | 62 |
-| Two offices | 25 | 2 | 1,587 | 305,385 | 75 |
-| `change` | 5 | 1 | 559 | 61,193 | 0 |
-
-An office was lost 67 times, and the offices were cut apart 100 times. The losses were in six runs, and each of those paged. The six runs with few ACKs say little about loss.
-
-The sites really were divided. In each of the 20 runs, the metrics showed a site whose carriers had different pairs of owner and standby, and in none of the other 40.
-
-The checker was given 19 planted errors in each of two records with offices. It found all in `drill` 860036, and 18 in `offices` 860016. There it excused a planted loss, since three servers were wiped and the block's site rebooted 0.1 s later, and flagged it only as out of order. So its leave for a loss is still wider than the truth.
-
-### The flag
-
-In `hard`, 860007, 27 acknowledged blocks were lost beyond the 701 that the checker excused. The pool had two servers, which rebooted with the upper node at 1.35 s, when those blocks were under 35 ms old. The servers came back, and their logs show third copies being decoded again. But until 2.73 s the upper node was dead, cut off or unable to sync, except for spells of at most 0.15 s, and it delivered nothing. The blocks' sites rebooted at 2.37 s, and both servers were wiped at 2.57 s. So every copy was destroyed, and the pool paged.
-
-The checker looks only one second past an ACK, and the sites' reboot came after 1.02 to 1.05 s. It was not changed, and the seed was not played again.
-
-### Trials before it
-
-31 trials on d70b28c3 shared four busy CPUs, and six were flagged. Two more did not start, since the harness had drawn `hands_over: symbols` with layers.
-
-| Trial | Flag | Cause |
-| --- | --- | --- |
-| `drill` 850020 | 2 blocks were lost when an office was wiped and their site rebooted | They were 7 ms old, and from slots in which the other site missed its attempts, as in a stall. By reading, a copy whose partner is silent may stay in its own office for 10 ms. The record does not show holders. The guarantees allow this loss, but the page on offices did not tell of it, and now does. The check was left as strict |
-| `grow` 748108, with layers | 232 blocks were undelivered 2.7 s after the faults | Not H7000, since only 160 of 34,409 refusals were for memory. With five pools on the four CPUs, nearly all were for a silent server. The blocks waited behind four users' open first blocks, and ACKs went on to the end |
-| `drill` 850001 and 850006, `offices` 850003 | A pair was in one office at the end | The sites were avoiding servers whose host stalled. The new check had demanded more than the manual does. Before the 60 runs it was made to allow such a pair while the site reports a sick server |
-| `change` 850009 | Good PDUs got errors | The harness made an RNTI of a later user's number |
-
-Seed 748108 held in its four other plays: one in each split on d70b28c3, and one in each on 752def93.

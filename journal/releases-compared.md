@@ -56,50 +56,3 @@ No speed work was done, so this only looks for a cost of the fixes. `busy-hour.y
 | 5 | 56, 55, 54 | 54, 55, 54 | 52, 52, 47 | 48, 51, 48 | 1,011, 847, 533 | 621, 929, 546 |
 
 0.7.1 carried 2, 2 and 3 a core, and the new build 3, 3 and 3. That is not claimed as a gain: three a core lies at the limit of 30 ms, and the cause of the fewer refusals there was not traced. At four a core, which neither carries, the new build had fewer slots on time in each pair: 99.84, 99.91 and 99.65% against 99.92, 99.96 and 99.98%. That was not traced either.
-
-## Figures that the manual of 0.8.0 dropped
-
-The first table is live, and of 0.8.0. The simulated ones were measured on 0.7.0, but for those with layers or with servers of 32 cores.
-
-### Against the first working version
-
-Commit d9dddef, which has the tag `first-working`, cannot play the busy hour. Both played its `small.yaml` with 12 sites and a link of 10 Gbit/s, which is 4 light carriers a core on UDP. They took turns on three seeds, at true time on such a noisy host.
-
-| | Uplink delivered, Mbit/s | PRBs refused, % | Downlink slots blank, % | Busy time for a carrier's slot, us |
-| --- | --- | --- | --- | --- |
-| The first working version | 321 to 370 | 95 to 96 | 8 to 9 | 57 to 60 |
-| This release | 493 to 527 | 3 to 8 | 0.1 to 0.5 | 60 to 63 |
-
-### Crashes and surges
-
-These were played with `ranpool simulate`, on seeds 1 to 3. No admitted slot was late.
-
-| Scenario | Event | Result |
-| --- | --- | --- |
-| `kestrel` for 0.3 s, 960 carriers | The busiest of 40 servers is killed | Its work is reassigned in 189 to 225 us |
-| `surge`, 96 carriers | A surge fills the link | Other sites have 0.07 to 0.4% of attempts refused |
-| `surge-cores`, 96 carriers | A surge fills the cores | Other sites have 14 to 22% refused |
-
-### A large network
-
-`kestrel-busy` has 240 sites with 960 of the busy hour's carriers, which send every antenna, and crashes a server. These were the least sizes that carried it in simulation, for 0.2 s on three seeds. They still refused 9 to 20% of PRBs.
-
-| Servers | Pool cores | Fronthaul, Gbit/s |
-| --- | --- | --- |
-| The simulator's own, which are faster than live ones | 84 | 1,600 |
-| The same | 120 | 1,000 |
-| With `simulation.slowdown: 3`, which refuses as a live Zen 3 does | 288 | 1,600 |
-
-A slower link leaves less time for decoding, so it needs more cores. On one seed, 100 Gbit/s carried 160 such carriers with 32 cores. Five servers of 32 cores also carry the 960 through a crash. They need ports of 800 Gbit/s and a link of 1,000, or 400 and 200 if the sites send layers. With layers and ports of 800, ten times that network and pool was carried for 50 ms.
-
-### What pooling saves
-
-These come from `ranpool size`, in simulation. The pool includes a spare server and a margin, and the boxes do not. Both sides count a core at each site, and the pool one for each upper node. Live servers are slower, so they need more cores.
-
-| Scenario | The pool | Times fewer cores than with a box at each site |
-| --- | --- | --- |
-| `kestrel`, 240 quiet sites | 5 x 13 cores | 2.2 |
-| A made-up operator's mixed sites, with `--server-cores 16` | 9 x 16 cores | 1.8 at most |
-| `region`, 40 busy sites, with that and `--quick` | 3 x 16 cores | 1.0 |
-
-The two full searches took about 80 CPU-minutes each, and 14 and 25 GB. The second had narrower samples for several layers than they have now.

@@ -554,103 +554,3 @@ In 0.7.1 their refusals began at the link and the ports, and they now begin at t
 | `test_scenario_keys.py` | It leaves `fronthaul.driver` to a live test, since a simulation has no driver |
 | `rig_explains_blank` and `rig_explains_miss` in the checker | They follow the new windows, and excuse no more |
 | The tests of submissions, framing, captures, kept samples, spools and faulty sites | They follow changed interfaces, with the same demands |
-
-## The changes since b65b3a49
-
-A model that wrote none of these changes read each changed line of the tests, the cases, the checker and the witness. No test was deleted without a successor, and no case changed a limit, an event or a seed.
-
-### Weaker
-
-| test | what it has lost | now |
-| --- | --- | --- |
-| `rig_explains_blank` in the checker | It took the window that left a server the most time, and now takes the one that a server recorded. A window that ran on has less to spare, so a shorter delay of the rig's explains its blank slot. A plain window is judged as before | Left so, since that is the slot's true window. **On a busy link, the share of blank slots that is put down to the rig cannot be compared with 0.7.1's.** The count of all blank slots can |
-| `DownlinkWindows.NeverOverlapAndEndBeforeTheGate` | A window had to end before the standby covers, and last half a slot. It must now end before the gate, and last as long as was wanted, if there is room | Left so, since [the design](downlink-windows.md#windows-that-follow-the-load) changed. It also draws a lead of one slot |
-| `Fingerprint.ChangesWithEverySetting...` | Its base became TDD, so it no longer told FDD from TDD. It also lacked `pool.largest_group` | It has both |
-
-### Tests that keep their sites whole
-
-A new pool divides a large site, so eight cases, 18 recorded schedules and one test of `size` gained `pool.largest_group: site`. That is the pool which they played before, so each is as strict. None of them plays today's default, so the eight cases were simulated once with `auto`, on all of their seeds.
-
-| case | with `auto` |
-| --- | --- |
-| `sim-admit-three-surges-and-brief-crash` | It keeps all five promises, and refuses 11.6% of PRBs. The case demands 15% to show that it is an overload, so it is rightly kept whole |
-| The five other `sim-admit-*`, `sim-scale-one-large-site` and `sim-scale-shard-neighbour` | Each holds |
-
-`faults.size_sees_one_sites_own_peak_hour` needs a site that is a limit, which its arena is only while it is whole. Its loads and its assertion are the same. The recorded schedules were not played divided.
-
-### The rest
-
-| test | change |
-| --- | --- |
-| `sim-scale-{du-greetings, large-servers, start-up-messages, three-sector-site}`, new | They differ from the cases that first showed those limits only in their comments |
-| Four tests of `DownlinkWindows`' fixed lengths | They went with that design. Their successors demand exact lengths of the new one for the same carriers and leads, but for 15 kHz at a lead of five slots. A DU's special slot must now only count as downlink |
-| `Harq.EightTransmissionsNeedLessSignalThanFour` | It lost the mark of H1151, and must now pass |
-| `Rules.ABadPuschIsAnswered...` | It no longer demands that a repetition is refused. `RealCell.*` demands that one is served |
-| `inventory_test.cpp` | It refuses 17 layers and 192 antennas in place of 8 and 64, and still refuses 64 antennas whose samples would cross the fronthaul |
-| `expect_open` in `search_test.cpp` | Its symptom is now a pattern, which must match whole. Only that of the new T6102 has a choice in it |
-| The witness's phones | They repeat blocks on a carrier with an offset, and are as before on any other |
-| `wanted_load.cpp`, `downlink_check.cpp` and `uplink_check.cpp` | They count special slots and shared PRBs, and give the same for a carrier with neither |
-| The tests of the air, the scheduler, traffic, runs and the DU's stage | They follow changed interfaces or try more, with the same demands |
-
-No shipped scenario changed. `busy-hour.yaml` and `peak-cells.yaml` were simulated for 20 ms with 0.7.1 and with 9412a297, under `pool.policy: fifo` and the modelled PHY. Each had the same attempts, code blocks, offered load and bits in both directions.
-
-### The last changes
-
-A model that had not written these read them on afbcd072.
-
-| test | verdict |
-| --- | --- |
-| `faults.server_drains_though_its_site_hears_nothing` | As strict. It drains the server that the deaf site names after the cut, where it had guessed one before. The site has one carrier, so the metric is that server's number. The limits are the same. It passed in one play |
-| `faults.site_that_is_applied_holds_up_no_restart_and_is_created_by_add` | Stricter, since the upper node must now be ready too. It passed in one play |
-| `Shipped.TheManualHasEveryKeyWithItsDefault` | As strict. It compares the manual with the default that a new scenario gets |
-| `ACrashInASurgeBothWays`, without its mark | Stricter, since all 24 seeds must now hold. But its bug stands: seed 510001165 is late |
-| `sim-server-takeover-behind-a-full-port`, without its mark | Stricter, with the same limit and seeds. T3 is still open, and its file says that no marked test shows this cause |
-| The marked tests of T18 and of T2's slow blocks | Only their first seeds changed |
-
-## After the third refusal
-
-[The causes](flaky-tests.md#the-third-refusal) are told elsewhere, and [a second model's verdicts](#what-the-second-model-found) follow.
-
-| test | change |
-| --- | --- |
-| `Upgrade.AConfiguredFolderCarriesTraffic` | The release's `duration_s` is raised, so the pool now stops under traffic. Both sites must air, where one did. The other assertions are the same |
-| `docs.operations` | It plays 0.03 s at a stretch of 200, like the other pages' runs, in place of 1 s at 20. That is less traffic. `package.page_runner` tests this in place of the deleted mark |
-| The pages' live runs, `package.outside`, `RunTest.KeepsThePromises...`, `RunTest.DamagedAndMisrouted...`, `PrometheusTest.ScrapesARun...` | They take status 1 if the rig was late, promise 5 alone is broken, and no miss has the cause `pool`. With no late rig they are as before. With one, misses for `server_stall`, `no_grant` and `link` had no bound |
-| `namespaces.ReceiveOffload*` | They ask for promise 5's 99.9%, without its limit of 1% on rig-late slots. 90% of all slots must still be on time |
-| `RunTest.EveryKindOfNodeReboots...`, `faults.only_site_slews_to_the_true_time` | Stretched 100 and 30 times, in place of about 20 and 10. All is the same in air time |
-| `faults.ack_comes_after_a_long_fade` | One step also ends when no block is open, where it could never end. Every other play is as before |
-| `RigDelay.AWindowThatRanOn...` | Stricter: three delays that excused a slot no longer do |
-| `test::eventually`, `ByHandTest::stop_all` | Stricter: both have a limit by the clock. A node is told to stop only once it catches the signal |
-
-### What the second model found
-
-It had written none of the changes, and read every changed test and checker from e2873175 to 752def93. No test was deleted. Two were renamed with their new demands.
-
-| test | verdict |
-| --- | --- |
-| The users of `but_for_the_host.py` | **Looser, and partly repaired.** One rig-late slot excused any number of misses for `no_grant` or `server_stall`. A site that is late by its own fault counts as the rig, so a run with no slot on time passed too. Now those two causes may exceed the rig's by 2% of the slots at most, and a quarter of the slots must be on time. Misses for `link` have only that second bound, once the rig is late. The simulated cases judge promise 5 with no such allowance |
-| `namespaces.ReceiveOffload*` | **Looser.** A site that is late by its own fault in 1 to 10% of the slots now passes. No report can tell that from a stall, so it is left so. What the tests are for, that joined packets are read right, is judged as before |
-| `docs.operations` | **Lighter.** The page has no fault, and its commands and their statuses are the same. It plays a thirty-third of the air time, and as before it would pass if no traffic were played |
-| `faults.ack_comes_after_a_long_fade` | As strict. The step that may now end could only time out. A play in which every block was heard shows no long fade, but the same record is judged |
-| `Upgrade.AConfiguredFolderCarriesTraffic`, `test::eventually`, `stop_all` | Stricter |
-| `RunTest.EveryKindOfNodeReboots...`, `only_site_slews_to_the_true_time` | As strict. The first never judged its status |
-| `rig_explains_blank` and its test | Stricter, but for a window that is late and shorter than the plain one. That now has the limit of 0.7.1, where it had a higher one. The cause of a blank slot decides no promise |
-| The alerts | Stricter, since each severity is now asserted. No alert's expression changed. Six causes and a server that is down became tickets, and the alerts for loss, doubt and missing service all still page. `RanpoolStateUnsaved` has no symptom until the next crash |
-| `configuration_test.cpp`, `patterns_test.cpp`, the refusals of `apply` | As strict. Each refusal that went is now a change that is tested to work, and the new limit beside it is tested to be refused |
-| The tests of O855, O2007 and W6103 | Stricter. They lost their marks, and the first two now judge the record too. O2007's waits for service as other promises do, where it allowed a second |
-| The harness's site, the fakes, the checker's `CarrierBlocks`, the PHY's helpers | As strict. They follow new names and numbers |
-
-**The new bounds were tried** on 43 live runs under `stall.py`, with stops of 0.13 to 1.5 s. Promise 5 was broken or excused in 28. The script takes 27 of those, as it did before, and the least share of slots on time was 75%. The other missed 3 of 787 slots for `no_grant` with no rig-late slot, after stops of 0.15 s. So a stall that is just too short to be the rig's still fails such a test. A first bound without the 2% was dropped for that reason.
-
-**In the product** it found three things.
-
-| find | test |
-| --- | --- |
-| An upper node whose program has no `on_network` kept `pool.domains` after those had become offices. It took both holders of a block for one domain, and raised no page when they and the site lost their memory. Mended | `faults.loss_in_a_domain_that_became_an_office_pages_for_any_program`. It failed before, and passed 6 of 6 plays after, three of them with stalls of 1 s |
-| With offices, a site's key could name the last tenure number, and leave none for its next host. Mended. That key can still name a wrong upper node for its own site, which servers follow until they restart if storage is not shared | `server.SiteOfOffices.LeavesTenuresForItsNextHost`, which fails without the bound |
-| By reading only: a site's state that was last written before 0.7.0 does not say how many places it has. If the site gains users before its first start under a later release, the state would be read with the wrong layout | None |
-
-### After that reading
-
-`operate.Guards.AStaleStateIsReplaced...` demanded that a site which has never served be refused for other sizes while another process has the file open. That is O2007, which is mended. It now demands that such a site may start, and that the file is not replaced. `faults.start_with_wrong_sizes_keeps_the_last_copies` still demands the refusal, with its message, of a site that has served.
-A second model agreed that the test was wrong, and found that no dry run was then refused in any test. `Guards.ADryRunRefusesOtherSizes...` now is. It also noted that the dry run says "from its last life" of a part that will be laid out anew, which is not mended.

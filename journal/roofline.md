@@ -9,25 +9,6 @@ Carriers a core = the share of the cores that can be used x 500 us / the cost of
 
 Models measured all of this on virtual machines. Floors are arithmetic, and (est) marks an estimate.
 
-## The release, by turns with 0.7.1
-
-This is e5f1e3c0 against c7d5c6e6, in three sweeps each by turns, on one otherwise idle 32-vCPU AMD EPYC without AVX-512. Each run took 3 s at true time on 4 servers of 3 cores over DPDK, with a fresh seed.
-
-| carriers a core | 0.7.1: carried | us | refused, % | 0.8.0: carried | us | refused, % |
-| --- | --- | --- | --- | --- | --- | --- |
-| 2 | 3 | 63, 72, 58 | 0, 4, 1 | 3 | 45, 44, 41 | 0, 0, 0 |
-| 3 | 3 | 64, 67, 66 | 7, 11, 8 | 3 | 45, 46, 43 | 0, 0, 0 |
-| 4 | 0 | 60, 64, 62 | 25, 43, 28 | 3 | 44, 48, 47 | 0, 0, 0 |
-| 5 | 0 | 54, 54, 54 | 44, 49, 41 | 3 | 42, 47, 46 | 0, 2, 5 |
-| 6 | 0 | 47, 48, 46 | 50, 54, 51 | 0 | 45, 46, 46 | 18, 21, 28 |
-| 5, `radio` | 3 | 49, 42, 43 | 9, 0, 1 | 3 | 34, 39, 31 | 0, 0, 0 |
-| 6, `radio` | 1 | 48, 45, 45 | 33, 17, 7 | 3 | 30, 36, 32 | 0, 0, 0 |
-| 7, `radio` | 0 | 41, 42, 41 | 38, 32, 27 | 3 | 30, 37, 31 | 0, 2, 0 |
-| 8, `radio` | 0 | 37, 38, 37 | 37, 37, 33 | 2 | 33, 36, 30 | 1, 17, 0 |
-
-So 0.7.1 carried 3, 3 and 3, and this release 5, 5 and 5. With `radio`, which **moves** the equaliser to the sites, they carried 5, 5 and 6, and 8, 7 and 8. No larger size was tried there.
-This host was quieter than the earlier ones, which gave 2 or 3 against 4 or 5. The last changes to the cost saved only 1 to 2%, so the step from 4 to 5 is the host's. **The goal of 20 is missed by four times.**
-
 ## By turns with 0.7.1
 
 These are live runs of 3 s at true time on 4 servers of 3 cores, on otherwise idle 32-vCPU AMD EPYCs without AVX-512. Each cell has three seeds. The sweep and the peak cells played 64a3226b, and the rest 56c3924f. `ranpool doctor` saw 0.1 to 0.6 stalls of over 300 us a second on a core in the former, and 0.3 to 2.4 in the latter.
@@ -77,21 +58,6 @@ Two of 12 busy sites surge fivefold for 1 s, at 4 carriers a core, and the busie
 
 The aims were 9 of 10, and under 5%. The second set was played to learn whether the case had become worse than in 0.7.1. That host was too noisy to tell, so **it is still unknown**.
 
-### With layers, groups and the later admission
-
-These are of 80aaa075, by turns with 0.7.1 on a quiet Zen 3, on seeds from 930100 that nobody had tuned to. `ranpool doctor` saw 0.1 to 0.8 stalls of over 300 us a second on a core. Each entry is the most carriers a core that a round carried, and the us of a carrier-slot there.
-
-| pool | 0.7.1, every antenna | now, every antenna | now, layers |
-| --- | --- | --- | --- |
-| 4 servers of 3 cores | 3, 2, 3 at 62, 76, 62 | 4, 5, 5 at 55, 46, 45 | 7, 8, 8 at 39, 35, 32. No more was tried |
-| 4 servers of 2 cores | 2, 3, 3 at 55, 51, 51 | not played | 6, 8, 8 at 32, 33, 32. Only 6, 8 and 10 were tried |
-
-**So layers carry about three times what 0.7.1 does with every antenna, and the aim was four.** With every antenna nothing was gained on the table above. The site's equalising is work that has moved, and the rig's [choice of cores](what-refuses.md#two-threads-of-one-core) is better than 0.7.1's.
-
-Three more rounds played c721f521 on seeds from 940100, with 0.2 to 2.7 such stalls. On 12 cores, 0.7.1 carried 2, 2 and 3, and this **4, 4 and 4**. With layers it carried under 7, 8 and 8, and never 9. Three peak cells kept the five promises in each round, refused under 0.5%, and delivered 594 to 626 Mbit/s. Two runs were held, and the third had 0.37% of its slots rig-late. 0.7.1 refused 49 to 57% of them, and broke promise 5 each time.
-
-Twelve peak cells on 12 cores are an overload for both. They delivered 1,074, 1,683 and 1,404 Mbit/s against 581, 922 and 919, and blanked 7 to 10% against 14 to 27%. 97.3, 97.2 and 94.9% of their slots were on time, against 93.9, 96.3 and 96.3%. Both broke promise 5 in each run.
-
 ## Each stage
 
 These are microseconds a carrier-slot at 4 a core on such an EPYC, by `bench/phases/phases.py`, in one quiet run each. *Midway* is a3e42479, before the last changes to the runtime and the prices. No quiet profile of the final programs was taken. [The phases](where-the-time-goes.md) have a noisy one.
@@ -136,42 +102,6 @@ A *duel* is `bench/duel/duel.py`, and gives a share of the whole server's time. 
 | [Fitted prices](prices.md) | 12% more uplink in an overload, before two corrections that lowered it | live |
 | [A silence counts from the last arrival](takeover.md), and a takeover comes first | 46 of 50 within 300 us, against 39 of 60 | live |
 
-### Cold tables
-
-[A profile by instruction](where-the-time-goes.md#by-instruction) found no hot arithmetic to remove, but many first loads of the PHY's tables. Each size of block has tables of its own, which have left the cache when the next such block comes. They are now asked for a step ahead, and every result is the same, bit for bit.
-**Together these changes save 1 to 2% of a carrier-slot. That will not show in the carriers a core, and no live run measured it.**
-
-These are duels on a Zen 4 with a load average of 70 to 140 on its 32 vCPUs. Cache misses cost more there than on a quiet host, so the gain there is probably smaller. Two equal builds read 1.019, so a duel alone could not resolve one change.
-Each change was therefore judged by `perf`'s samples of the functions that it touches, in four duels at once, as a share of the whole server.
-
-| change | gain by itself, with AVX2 | with AVX-512, from the joint duel |
-| --- | --- | --- |
-| The scrambler's table is fetched before a block is encoded or estimated | 0.8% | 0.9% |
-| The channel's modes are fetched while the timing is found, and four modes lie together | 0.6%. The layout alone gained nothing | 0.4% |
-| The decoder fetches priming's routes first, and the others while it primes | 0.2 to 0.5% | 0.4% |
-| Folding the counters no longer compares the end of each one's help text | 0.25% | 0.25% |
-
-| load | the cost with all four, in four duels |
-| --- | --- |
-| Busy hour, 3 a core, AVX2 | 0.987, 0.995, 0.982, 0.984 |
-| The same with AVX-512 | 0.998, 0.976, 0.989, 0.974 |
-| Not tuned to: TDL-A30 at 10 Hz on another seed, AVX2 | 0.970, 0.987, 0.989, 0.973 |
-| Not tuned to: `capacity.yaml`, 6 a core, AVX2 | 0.990, 0.982, 0.986, 0.990 |
-| Not tuned to: peak cells, 1 a core, AVX2 | 0.993, 1.003, 0.997, 0.990. **No gain** |
-
-Both builds refused, or were late with, a fifth of their answers or more in their worst pass of most duels.
-
-Six more such changes lost, judged by their own functions in builds that had several. All but the first are in `paths/more_prefetches.patch`.
-
-| tried | result |
-| --- | --- |
-| More lines of the decoder's routes, all in the one early burst | 0.16% worse. The waits stayed, probably since the burst's last lines are dropped |
-| A subkey's bucket also points at its GMAC key, so that two misses overlap | 0.2% less in the sealer, and no gain in the whole check |
-| The gathering pass asks for the lines that it will write | nothing |
-| The encoder asks for the lines of its planes | nothing |
-| The encoder fetches only the edges that its rows use | 0.15% less in the parity, and 0.11% more before it |
-| The next carrier's submission is fetched, 1 kB for each block encoded | The check was no faster |
-
 ## What lost
 
 | tried | result |
@@ -208,4 +138,4 @@ A model measured these for the floors, on a shared virtual machine.
 ## What to try next
 
 The reserves hold the share of the cores near a half: a partner's jobs take 25% of the window, the largest block again 12%, and rounds 8% (simulated). Larger pools make the first smaller, so more servers should carry more a core than these four.
-Of the cost, the protocol and the keyed check are 24 us against a floor of 4. I took a batch of a site's small blocks for the next step, but [a later profile](what-refuses.md#not-built) put its gain at 6%. With layers, sending each block as soon as it is equalised would give a tenth more of the window.
+Of the cost, the protocol and the keyed check are 24 us against a floor of 4. Most of that is for each block, and the typical block has 3 PRBs. So a site's small blocks should be handled as one batch, from plan to confirmation.

@@ -49,11 +49,3 @@ With it forced on, 1,500 schedules of `faults`, `disasters`, `stale` and `surges
 | `Kept.*` | In `tests/ru` |
 
 `sim-loss-site-returns-after-rolling-restart` drains through the pool map, as an operator does. A `drain` event orders the server alone, so the upper node takes its restart for a crash, and all 256 of the absent site's users end unsettled. 0.6.0 raised no alarm there.
-
-## A site's state file
-
-Keep the file in memory with `--state /run/ranpool`, as the systemd units do. A node exits with 2 if it finds the state of another pool there, or a site's state of other sizes, since that may hold a block's last copy. A state that has never served, and that no process has open, is replaced instead.
-
-A site also keeps the state's age in `/dev/shm`, and ends its users if older state is put back. If a crash takes that away, as in a new container, the site waits for its upper node.
-
-The systemd units restart a failed node after 2 s, unless its status was 4. Once a site or an upper node has failed 32 times in a row, each start waits a second longer than the last. `systemctl restart` ends that wait.

@@ -18,13 +18,3 @@ For 240 made-up sites with four mixed carriers each, the worst hour has 80% of t
 The estimate went from 10 x 14 cores and 426 Gbit/s, with any server up to 16 cores, to 8 x 16 and 324, with servers of 16.
 
 **No price has a default.** A made-up price would be quoted as a result. A total that lacks an item which the other side's has is null for the same reason.
-
-## The order of the search
-
-Sites are busiest at different hours. The pool holds in every hour. The search begins with the hour in which they bring the most work together, which is `day.worst_hour` in the answer and the load in `sized.yaml`. It then plays the answer in the other hours, and searches again with any that fails. The margin is added to what the searched hours need. Each box is sized for the hour of its own site's most work.
-
-A pool deals its sites to servers once, and not every hour. The search deals them by the load in `sized.yaml`, so give that file to `ranpool configure`.
-
-Traffic is random, so a size that held can still fail in another run. If all hold, 10 runs assure 74% of runs, 20 assure 86%, and 60 assure 95%. An hour that is far from the limits may get only a third of `--runs`.
-
-The estimate leaves out the moment of the crash, and tends to be low. On seven networks of 12 to 48 sites, its link was 5 to 25% below that of a search.

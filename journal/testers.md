@@ -129,17 +129,11 @@ The first submission of these fixes was refused for one live test, [which stoppe
 These are known and have no bug file:
 
 - Since the data path was changed, [a few takeovers lose soft buffers, and fewer slots of overloaded peak cells are on time](roofline.md#by-turns-with-071).
-- Seed 615000001 of the full pools is late, and was not traced. The rig's `cache_probe.cpp` times loads with a clock that does not wait for them.
+- Two simulated networks that 0.7.1 did not carry are worse now, and were not traced. A large pool sends 506,000 datagrams as it starts, against 306,000. One site of nine carriers has 48% refused, against 38%.
 - With equalised layers, the row of `bench_phy_tables interference` with a neighbouring cell reads 0.16 dB worse than 0.7.1 on its own seed, and 0.09 over 48 seeds. After four transmissions they need 0.10 to 0.16 dB more, which no table covers.
+- A waiting `pool init` exits with 2 if an upper node is added and takes a site meanwhile. It says to try again.
 - Two rests of [W2500](bugs/W2500-restore-counts-too-many-as-lost.md), by reading. If a restore is accepted while its site is away, and that site restarts twice before the servers answer, blocks that were given up may count as lost. And the gaps of a user that attaches to the old run after an adoption, within the 0.9 s of a lease, count as earlier ones.
 - An upper node that crashes within 250 ms of a site's pause may lose the ticket for it.
 - While a site's upper node is away, a server's drain ends once the sites have moved, with no new roll.
 - A cell that goes deaf with under four devices raises no page.
 - The reference application has fixed room for its ledgers, and no ticket before it stops.
-- While cells and users were added, an untouched site had 36 of 5,276 attempts refused, against 8 of 4,804 before. While cores and links were changed with crashes, another had 14 gaps in 4,641 slots. Both were live on an overloaded host, and neither was traced. On the virtual clock no such site missed a slot.
-- A stall that is just too short to be blamed on the rig can still fail a live test that demands promise 5. That showed once in 43 runs under `scripts/stall.py`.
-
-## A newcomer
-
-A model that had seen only the installed package and the manual followed the tutorial and the deployment page. It started a pool by hand, declared offices and added a server under load. It then explained a takeover rightly: who notices and when, who sends the ACK, why nothing is lost or repeated, and how two copies return.
-It had to guess the demo's command, and was held up in four more places, three of them on the deployment page. It found eight unclear sentences and seven faults in the programs' output. The pages were rewritten after that, and no second newcomer has tried them.

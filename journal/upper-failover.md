@@ -71,11 +71,3 @@ A site's *term* counts the times that an upper node has taken it. Servers and th
 
 Leave each node the time and the port for its share of another's sites. A node is taken over only when it is silent, so `drain` one whose application is merely slow or cannot sync. One that has never started keeps its sites until you move them or remove it. So does one that is down while the map's store is emptied and every server restarts.
 "Most" is more than half of the servers that are not drained or out, or half with the first of them. With fewer than that running, no site moves.
-
-## When a node gives a site up, and tries again
-
-A node that fails with one site gives that site up, and keeps its others. That is so when the site's ledger is old, its application throws, or its storage hangs for 3 s. The node tries again within 2 s while nobody serves the site, or a little later after a hang. If another node serves it, the pause starts at 4 s. It doubles with each try that interrupts that node, up to 512 s. Either pause grows to a 32nd of the time for which the node has been failing, so restart it after you have mended an old fault. A node that fails with all of its own sites exits.
-
-While half of the servers or more are down, a takeover can take 0.1 s longer, and needs the site's word that its upper node is silent. If the pool is split and the node that has the sites dies, the smaller side waits 35 s, or up to a fifth of the time that the split has lasted.
-
-- An upper node whose application is slow, but does not hang, keeps its sites. A site that has never been served waits for its own upper node, unless that node has been seen to share its storage, or `pool.shared_storage` says that all do.

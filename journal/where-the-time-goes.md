@@ -103,56 +103,3 @@ These are of 56c3924f, by the same method on such a host, in one run each. `ranp
 **The last are last since they are the most work.** A slot's last block still has about 263 PRBs. Its samples now leave by 270 us, so it no longer waits for them, but for the small blocks that come before it on busy cores. The long tail is 600 us. It is on the fullest server in 34 to 52% of slots.
 
 **The cores are busy from 500 to 1,250 us, and wait for the next slot after 1,500.** So each has to be given less to do in that time, where a third of it is not the PHY. Before 250 us they wait for the fibre and the first samples.
-
-## Both splits, on eight cores
-
-These are by the same method, on 4 servers of 2 cores of a quiet Zen 3, in one run each. They have [the new prices and order](what-refuses.md), and the old survey. `perf` itself makes the run with layers refuse more: without it, 15 to 26% were refused.
-
-| run | us a carrier-slot | PRBs refused | verdict: typical, slowest 1% | last verdict of the median slot |
-| --- | --- | --- | --- | --- |
-| Layers, 8 a core | 38 | 35% | 965, 1,511 | 1,698 |
-| Every antenna, 4 a core | 51 | 6% | 747, 1,202 | 1,331 |
-
-| us a carrier-slot | layers, with 13.3 Mbit/s | every antenna, with 16.5 | floor with layers (est) |
-| --- | --- | --- | --- |
-| The decoder's rows | 10.0 | 10.7 | 3.7 |
-| The rest of the receiver, with both directions' CRCs and scrambling | 6.5 | 12.8 | 1.6 |
-| The encoder | 3.4 | 3.0 | 0.7 |
-| The keyed check | 3.9 | 5.9 | 1 |
-| The driver and copies | 2.2 | 2.6 | 0.5 |
-| The protocol, and what has no name | 12.0 | 15.3 | 2 |
-
-No function of the protocol takes over 0.3 us. With layers the cores are 97% busy from 500 to 750 us, and over 75% until 1,500. Before 250 us they are 14% busy, since the first samples wait for the site's equaliser.
-
-| from, us | layers, % of the cores: waiting | decoding | encoding | keys | packets | protocol |
-| --- | --- | --- | --- | --- | --- | --- |
-| 0 | 86 | 0 | 0 | 2 | 1 | 10 |
-| 250 | 31 | 35 | 0 | 6 | 2 | 26 |
-| 500 | 3 | 64 | 0 | 6 | 3 | 25 |
-| 750 | 8 | 74 | 0 | 4 | 3 | 11 |
-| 1,000 | 22 | 38 | 2 | 5 | 5 | 29 |
-| 1,250 | 18 | 29 | 16 | 8 | 6 | 23 |
-| 1,500 | 41 | 12 | 10 | 9 | 5 | 22 |
-| 1,750 | 57 | 6 | 11 | 9 | 4 | 14 |
-| 2,000 | 55 | 5 | 9 | 7 | 3 | 20 |
-| 2,250 | 68 | 3 | 6 | 8 | 3 | 12 |
-| all | 39 | 26 | 5 | 6 | 4 | 19 |
-
-## By instruction
-
-This is `perf` on `bench_duel` at 86a5eefd: the busy hour at 4 carriers a core, on a heavily loaded Zen 4. The PHY was held to AVX2, and the keyed check was not. A pass cost 43 to 54 us a carrier-slot, with no driver. The floors are [those of Zen 3](roofline.md#each-stage).
-
-| stage | share of 126,000 busy samples | us, of 48 | floor (est) | its dearest functions, in per cent of the server |
-| --- | --- | --- | --- | --- |
-| The decoder | 15% | 7.1 | 3.7 | its rows 10, and priming 2 |
-| The rest of the receiver | 18% | 8.5 | 3.4 | equalising 2.7, and projecting on to the modes 1.8 |
-| The encoder, with its scrambling | 11% | 5.4 | 0.7 | parity 4.9, scrambling 2.5, and rate matching 2.4 |
-| The keyed check, with gathering | 14% | 6.7 | 2.3 | GMAC 8, and finding the subkey 0.8 |
-| Copies and hashes | 5% | 2.4 | | filling the downlink's datagrams 1.3 |
-| The protocol, the scheduler and the clock | 37% | 18 | 2 | none of the protocol's is over 0.7 |
-
-Leaving out GMAC and the clock, no instruction has over 1% of the samples, and only four have over 0.5%. Nearly all of the first 75 follow a load or a prefetch. [Fetching tables earlier](roofline.md#cold-tables) won 1 to 2%, and **no local change was found that would move the carriers a core.** That probably needs fewer bytes and fewer rounds.
-
-**A wrong guess** was that the dearest two, a datagram's tag and its first line, were worth 1.7%. The DPDK driver already fetches both, and only the duel's port does not. So a duel overstates them, and fetching them again was not built.
-
-A live profile at 48 carriers failed: the host was so loaded that the rig sent 5% of the uplink. In it too, finding a subkey waited for three misses in turn. That takes 1.7% of a duel of peak cells, and is the next thing to try.

@@ -42,7 +42,7 @@ void BM_Uplink(benchmark::State& state) {
   struct Site {
     std::vector<Line> memory;
     std::optional<Cell> cell;
-    std::array<std::vector<site::PlannedBlock>, 5> open;
+    std::array<std::vector<ru::PlannedBlock>, 5> open;
   };
   const Scenario scenario = parse_scenario("duration_s: 1000");
   Discard history;
@@ -57,9 +57,9 @@ void BM_Uplink(benchmark::State& state) {
   Slot slot = 0;
   for ([[maybe_unused]] auto _ : state) {
     for (Site& site : sites) {
-      std::vector<site::PlannedBlock>& open = site.open[slot % site.open.size()];
-      for (const site::PlannedBlock& block : open) {
-        site::Outcome outcome;
+      std::vector<ru::PlannedBlock>& open = site.open[slot % site.open.size()];
+      for (const ru::PlannedBlock& block : open) {
+        ru::Outcome outcome;
         outcome.end = history::End::kRefused;
         if (static_cast<int>(random() % 100) >= state.range(0)) {
           benchmark::DoNotOptimize(site.cell->transmission(block.pusch));
@@ -67,7 +67,7 @@ void BM_Uplink(benchmark::State& state) {
         }
         site.cell->on_outcome(block, outcome);
       }
-      const std::span<const site::PlannedBlock> plan = site.cell->plan(slot);
+      const std::span<const ru::PlannedBlock> plan = site.cell->plan(slot);
       open.assign(plan.begin(), plan.end());
     }
     ++slot;

@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "base/random.h"
-#include "check/report/report.h"
 #include "history/buffer_recorder.h"
+#include "rig/report/report.h"
 
 namespace ranpool::rig {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "live/clock.h"
 #include "nr/simd/vector_target.h"
-#include "sim/bench/replay.h"
+#include "rig/bench/replay.h"
 
 namespace ranpool::live {
 

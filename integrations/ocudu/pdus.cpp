@@ -1,6 +1,5 @@
 #include "pdus.h"
 
-#include <algorithm>
 #include <cmath>
 
 #include <ocudu/ran/pusch/ulsch_info.h>
@@ -22,16 +21,6 @@ unsigned bits_of(const Mask& mask) {
   unsigned bits = 0;
   for (std::size_t bit = 0; bit < mask.size(); ++bit) bits |= unsigned{mask.test(bit)} << bit;
   return bits;
-}
-
-/// For each layer.
-template <typename Mask>
-std::array<int, du::kMaxLayers> ports_of(const Mask& mask) {
-  std::array<int, du::kMaxLayers> ports = {0, 1, 2, 3};
-  for (std::size_t port = 0, layer = 0; port < mask.size() && layer < ports.size(); ++port) {
-    if (mask.test(port)) ports[layer++] = port;
-  }
-  return ports;
 }
 
 /// OCUDU gives a power as so many dB below that of the SSS.
@@ -60,7 +49,6 @@ du::Uci coded_uci(const du::PuschPdu& pdu, const Allocation& allocation, const G
   uci.g_ack = sizes.nof_harq_ack_bits.value();
   uci.g_ack_reserved = sizes.nof_harq_ack_rvd.value();
   uci.g_csi1 = sizes.nof_csi_part1_bits.value();
-  uci.csi_part1_bit_length = grant.uci.nof_csi_part1;
   return uci;
 }
 
@@ -83,11 +71,7 @@ const char* lacking_for(const Pdsch& pdsch) {
   if (pdsch.cp != ocudu::cyclic_prefix::NORMAL) return "the extended prefix";
   if (pdsch.codewords.size() != 1) return "two codewords";
   if (pdsch.ptrs) return "PT-RS";
-  if (!pdsch.freq_alloc.is_contiguous()) {
-    // The pool fills any PRBs, but only from the lowest up.
-    const auto order = pdsch.freq_alloc.get_crb_indices(pdsch.bwp_start_rb, pdsch.bwp_size_rb);
-    if (!std::is_sorted(order.begin(), order.end())) return "interleaved PRBs";
-  }
+  if (!pdsch.freq_alloc.is_contiguous()) return "interleaved or scattered PRBs";
   if (pdsch.precoding_and_beamforming.get_nof_prg() != 1) return "precoding by subband";
   if (pdsch.precoding_and_beamforming.get_nof_beams() > du::kMaxPorts) return "more than four ports";
   return nullptr;
@@ -105,7 +89,6 @@ du::PuschPdu translate(const Allocation& allocation, const Grant& grant, int tb_
   pdu.rv_index = grant.codeword->rv;
   pdu.qam_mod_order = ocudu::get_bits_per_symbol(grant.mcs_descr.modulation);
   pdu.nr_of_layers = grant.dmrs_ports.count();
-  pdu.dmrs_ports = ports_of(grant.dmrs_ports);
 
   pdu.rb_start =
       allocation.freq_alloc.get_crb_mask(allocation.bwp_start_rb, allocation.bwp_size_rb).find_lowest();
@@ -150,7 +133,10 @@ du::PdschPdu translate(const Pdsch& pdsch, int tb_size) {
   pdu.scid = pdsch.n_scid;
   pdu.num_dmrs_cdm_grps_no_data = pdsch.nof_cdm_groups_without_data;
   pdu.ref_point_crb = pdsch.ref_point == Pdsch::PRB0 ? pdsch.bwp_start_rb : 0;
-  pdu.dmrs_ports = ports_of(pdsch.dmrs_ports);
+  int layers = 0;
+  for (std::size_t port = 0; port < pdsch.dmrs_ports.size() && layers < du::kMaxLayers; ++port) {
+    if (pdsch.dmrs_ports.test(port)) pdu.dmrs_ports[layers++] = port;
+  }
 
   pdu.ports = precoding.get_nof_beams();
   for (int port = 0; port < pdu.ports; ++port) {

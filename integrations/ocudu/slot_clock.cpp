@@ -13,20 +13,15 @@ du::Slot SlotClock::next_like(ocudu::slot_point slot) const {
   return next + ((slot.slot_index() - next) % frame + frame) % frame;
 }
 
-du::Slot SlotClock::foreseen(ocudu::slot_point slot) const {
-  const ocudu::slot_point last = last_;
-  return pool_slot(last) + (slot - last);
-}
-
 std::optional<du::Slot> SlotClock::announce(ocudu::slot_point slot) {
   du::Slot chosen = next_like(slot);
-  if (last_.load().valid()) {
-    const du::Slot in_step = foreseen(slot);
+  if (last_.valid()) {
+    const du::Slot in_step = pool_slot(last_) + (slot - last_);
     if (hold_slots_ && chosen > in_step) ++slips_;
     chosen = hold_slots_ ? std::max(chosen, in_step) : matcher_.match(chosen, in_step);
   }
-  recent_[slot.system_slot() % recent_.size()] = chosen;
   last_ = slot;
+  recent_[slot.system_slot() % recent_.size()] = chosen;
   if (!hold_slots_) return std::nullopt;
   const du::Slot on_air = chosen - *hold_slots_;
   client_.sleep_until(cell_.start_of(on_air));

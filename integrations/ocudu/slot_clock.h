@@ -23,8 +23,6 @@ class SlotClock {
   std::optional<du::Slot> announce(ocudu::slot_point slot);
   /// For a slot that was announced in the last 128 ms. Any thread may ask.
   du::Slot pool_slot(ocudu::slot_point slot) const { return recent_[slot.system_slot() % recent_.size()]; }
-  /// For any slot within seconds of the last that was announced. Any thread may ask.
-  du::Slot foreseen(ocudu::slot_point slot) const;
   /// How often a held radio has fallen so far behind that it went on in a later frame of the pool.
   int slips() const { return slips_; }
 
@@ -35,7 +33,7 @@ class SlotClock {
   const du::Cell& cell_;
   const std::optional<int> hold_slots_;
   FrameMatcher matcher_{std::chrono::milliseconds(100) / cell_.slot_time};
-  std::atomic<ocudu::slot_point> last_{};
+  ocudu::slot_point last_;
   std::array<std::atomic<du::Slot>, 256> recent_{};
   std::atomic<int> slips_ = 0;
 };

@@ -8,7 +8,7 @@ Tally::Tally(const char* channel) : channel_(channel), log_(ocudulog::fetch_basi
 
 void Tally::count(const du::Pdu& pdu, du::Status status, const std::string& reason) {
   ++counts_[static_cast<int>(status)];
-  if (is_served(status)) return;
+  if (status == du::Status::kOk || status == du::Status::kCrcFailed) return;
   log_.warning("ranpool: {} not served: cell={} pool_slot={} rnti={:#x} status={} {}", channel_, pdu.cell,
                pdu.slot, pdu.rnti, du::name_of(status), reason);
 }

@@ -10,10 +10,6 @@
 
 namespace ranpool::connector {
 
-inline bool is_served(du::Status status) {
-  return status == du::Status::kOk || status == du::Status::kCrcFailed || status == du::Status::kNeedless;
-}
-
 /// Counts one channel's answers by their status, and warns in OCUDU's log of each PDU that was not served.
 class Tally {
  public:
@@ -26,7 +22,7 @@ class Tally {
  private:
   const char* channel_;
   ocudulog::basic_logger& log_;
-  std::array<std::atomic<std::uint64_t>, static_cast<int>(du::Status::kNeedless) + 1> counts_{};
+  std::array<std::atomic<std::uint64_t>, static_cast<int>(du::Status::kInvalid) + 1> counts_{};
 };
 
 }  // namespace ranpool::connector

@@ -44,6 +44,8 @@ class Uplink {
     std::optional<du::PuschResult> result;
   };
 
+  void send_samples(const ocudu::resource_grid_reader& grid, const Allocation& allocation,
+                    const du::PuschPdu& pdu);
   static void report(ocudu::pusch_processor_result_notifier& notifier, Ue& ue, const du::PuschResult& result);
 
   du::Client& client_;

@@ -1,6 +1,6 @@
 # H1151: a block that needs the energy of five transmissions never passes
 
-**Status:** mended
+**Status:** open
 
 **Found by** a model that wrote [the DU's client](../du-client.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** A decoding combines four receptions. The fifth to eighth each take the fourth's place.
 
-**Fix.** A standard phone's decoding combines up to 16, in spare bits of the stored form. [The entry on real cells](../real-cells.md) has the design.
+**Fix.** None was tried. More would change the wire form, the receiver's memory and the stored form of the third copy, which must be able to decode whatever was acknowledged.
 
-**Test.** `du.Harq.EightTransmissionsNeedLessSignalThanFour`.
+**Test.** `du.Harq.EightTransmissionsNeedLessSignalThanFour` is marked.

@@ -41,4 +41,4 @@ The wait is now at most a fifth of that time, but never under the usual 60 us. T
 
 Sites can still move and pile up behind thin ports: one of 70 seeds of `sim-admit-jumbo-frames-on-thin-ports` had 62 late slots.
 
-**After 0.7.1.** The marked case breaks the promise on about one seed in 200, and plays such a seed first. Which one that is has changed with each change of timing. Nothing was built for it.
+**After 0.7.1.** The marked case breaks the promise on 1 of its first 180 seeds, which it now plays first. Nothing was built for it.

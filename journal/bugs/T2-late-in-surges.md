@@ -92,5 +92,3 @@ Of 3,500 fresh surges on dcb76a93, from seed 510000000, two break promise 5 and 
 **After 0.7.1.** [Full pools with late surges](../surges.md#searching-full-pools) are now drawn. With a crash, 7 of 123 break the promise by one to six slots, and 5 do in 0.7.1. Those that were traced are the dead server's wide blocks, which end about 100 us late at the survivor. Starting their serial part first did not help.
 
 The wide surge's test, now `search.Seeds/ACrashInAWideSurge`, has lost its mark, since none of 72 seeds is late. Which change did that was not traced. The surge both ways is late on 1 of 24 seeds. The slow blocks were late on 3 of 72, and their test starts at such a seed.
-
-With groups of carriers and the later admission, the surge both ways is late on 1 of about 90 seeds. Its marked test starts at that one, and CI also plays eight that hold. The slow blocks are late on 1 of 48. The surge both ways is rarer but not mended: of 160 further seeds, 510001165 is late.

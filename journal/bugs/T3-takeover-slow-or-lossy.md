@@ -20,7 +20,7 @@
 
 **Tests.** `cases.sim-server-takeover-behind-slow-blocks`, `live.RuntimeTest.TheOnlyCoreGivesAHurriedPartItsTurnInTheMiddleOfAStep`, and in `server`: `RealDecoding.AStandbyThatStalledThroughASlotStillHasItsSoftState`, `RealDecoding.SoftStateOutlivesAPassThatLeftNoCopyHere`, `RealDecoding.ARestartedOwnerGetsSoftStateThatItAsksForJustAfterTheDeadline`, `InParts.ProgressOutlivesTheOwner` and `SlowOwner.ASurvivorThatCouldDecodeTheWholeBlockGoesOnFromItsParts`.
 
-**What is left.** The dead server's last heartbeats may wait in the queue of the survivor's port, and silence begins only after them. The case `sim-server-takeover-behind-a-full-port` took up to 450 us. Since the downlink's windows and admission changed, it takes at most 293 on 60 seeds, and has lost its mark. Nothing was built for that, so the cause stands, and no marked test shows it. Heartbeats would need a priority of their own in the switch, or admission would have to leave ports without a queue.
+**What is left.** The dead server's last heartbeats may wait in the queue of the survivor's port, and silence begins only after them. The marked case `sim-server-takeover-behind-a-full-port` takes up to 450 us. Heartbeats would need a priority of their own in the switch, or admission would have to leave ports without a queue.
 Over DPDK a packet is dated when it is read, so the first cause is not mended there. Nothing was played at true time.
 
 **Tried.** Heartbeats of their own on every server changed nothing. A `pool.silence_us` of 150 or 100 made takeovers faster, but 4 and 15 times as many blocks were decoded twice in a full pool.

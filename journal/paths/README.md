@@ -16,7 +16,6 @@ Code that was built, measured and left out. The files here are not compiled.
 | Each site's small blocks go before any wide one | `small_first.patch`, on commit 99877609 | [surges](../surges.md#who-is-refused) |
 | A takeover starts its blocks' serial parts first | `head_start.patch`, on commit 99877609 | [surges](../surges.md#searching-full-pools) |
 | Both servers test each block, and either can refuse it | `window_rewrite.patch`, on commit c7d5c6e6 | [It carried no more](../admission-rewrite.md) |
-| Five more prefetches | `more_prefetches.patch`, on the commit that adds it | [They gained nothing](../roofline.md#cold-tables) |
 | A cheaper slot path | `slot_path.patch`, on commit 7232c5b6 | [speed work that did not land](../speed-left-out.md) |
 | A faster receiver | `faster_receiver.patch`, on commit 7232c5b6 | the same |
 | Admission for TDD | `tdd_admission.patch`, on commit 7232c5b6 | the same |
@@ -28,8 +27,6 @@ Code that was built, measured and left out. The files here are not compiled.
 | A late row runs only its vectors with failed checks | `sparse_rows.patch`, on commit c9d844d3 | [how a code block ends](../decoder-ending.md) |
 | The encoder keeps its columns in AVX-512 registers | commit fde4ed09 | [the encoder](../encoder.md#the-busy-hours-blocks) |
 | Small code blocks share a vector | `shared_vector.cpp`, written for commit 27aae5fe | [shared vectors](../decoder-shared-vectors.md) |
-| Fixed downlink windows for each tick of the TDD pattern | the parent of the commit "Let a full downlink slot run on" | [They carried 448 carriers against 524](../downlink-windows.md#windows-that-follow-the-load) |
-| The outside checker's offices, groups and changes under load | `record_harness.patch`, on the harness of 0.7.1, which is not in the repository | It did not lose. [The record check](../record-check.md#with-offices-and-changes-under-load) used it |
 
 Each patch passes `git apply --check` on its commit. Most do not apply to today's code.
 
@@ -40,9 +37,3 @@ Each patch passes `git apply --check` on its commit. Most do not apply to today'
 `outside_scripts.patch` is no path that lost. It makes the testers' outside scripts follow the interfaces of 0.8.0: `pool init`, one store, `will_resend` and the result of `transmit`. It changes none of their demands.
 
 `planar_estimator.patch` applies to 5322991f. It keeps the estimator with pilots across the lanes and tunes it, which is [slower with four antennas and faster with one](../one-estimator.md#which-estimator-stays).
-
-`weighted_submissions.patch` applies to 6c77f5c0. It lets a busy site hand in more of its servers' downlink, which [did not help a large pool](../the-square.md#ten-times-kestrel).
-
-`keeper_parts_threads.patch` has the rig swap a server's thread that comes to share a core with another during a run. [The swaps cost more than they gained](../what-refuses.md#what-lost).
-
-`small-standby-takes-grants-back.patch` has a server that awaits more cores take back what its owners have granted beyond its time. [It refused more and saved no slot](../growth-of-a-pool.md#servers-of-different-sizes).

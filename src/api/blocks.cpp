@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
-#include "api/ends/fapi_mac.h"
 #include "api/pool.h"
+#include "daemon/ends/fapi_mac.h"
 #include "phy/transmitter.h"
 #include "protocol/block_check.h"
 
@@ -9,13 +9,13 @@ namespace ranpool {
 
 static_assert(kCheckBytes == protocol::kBlockCheckBytes);
 
-std::size_t block_bytes(int prbs, int mcs, int layers, bool double_symbol) {
+std::size_t block_bytes(int prbs, int mcs, int layers) {
   if (layers < 1 || layers > nr::kMaxLayers)
     throw InputError(fmt::format("there is no block of {} layers", layers));
   if (prbs < 1 || prbs > phy::kMaxPrbs || mcs < 0 || mcs > phy::kMaxMcs) {
     throw InputError(fmt::format("there is no block of {} PRBs at MCS {}", prbs, mcs));
   }
-  return phy::short_block_bytes(prbs, mcs, layers, double_symbol);
+  return phy::short_block_bytes(prbs, mcs, layers);
 }
 
 void write_check(UserId ue, Seq seq, MutableBytes block) {
@@ -27,12 +27,11 @@ void write_check(UserId ue, Seq seq, MutableBytes block) {
 std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi::PuschPdu& pdu,
                                    Bytes payload) {
   constexpr float kAmplitude = 2048;
-  if (network.users() == 0 || network.numbering().site_of_user(pdu.ue) >= network.sites)
+  if (std::cmp_greater_equal(pdu.ue, network.users()))
     throw InputError(fmt::format("there is no UE {}", pdu.ue));
-  const CarrierId id = network.numbering().carrier_of(pdu.ue);
-  const protocol::Carrier carrier = network.carriers.empty() ? protocol::Carrier{} : network.carrier(id);
-  const auto [pusch, fault] = daemon::check_pdu(
-      {id, carrier.numerology(), nr::kMaxAntennas, {}, carrier.offset_to_carrier}, slot, pdu);
+  const CarrierId id = pdu.ue / network.users_per_carrier;
+  const protocol::Carrier carrier = network.carriers.empty() ? protocol::Carrier{} : network.carriers.at(id);
+  const auto [pusch, fault] = daemon::check_pdu({id, carrier.numerology(), nr::kMaxAntennas}, slot, pdu);
   if (fault) throw InputError(fmt::format("the PDU's {} {}", fault->field, fault->rule));
   const bool has_check = carrier.block_check == protocol::BlockCheck::kPool;
   if (payload.size() + (has_check ? kCheckBytes : 0) > pusch.bytes()) {

@@ -65,11 +65,10 @@ struct DurableOptions {
 /// on that site's own thread, and the receiver is destroyed there once the site has moved on.
 ///
 /// The last node's receiver may still be in one call while the next one is restored. If its machine was
-/// paused with all its clocks, it may also begin calls for 5 ms and some round trips to the storage after the
-/// pause, however late that is. So may one whose storage is much slower than its successor's. It takes only
-/// records that the next one gets too, under the same numbers. So fence by number: write each record's
-/// effects under its site and number, where writing them again changes nothing, and let `restore` undo none
-/// of them.
+/// paused with all its clocks, it may also begin calls for 5 ms after the pause, however late that is. It
+/// takes only records that the next one gets too, under the same numbers. So fence by number: write each
+/// record's effects under its site and number, where writing them again changes nothing, and let `restore`
+/// undo none of them.
 using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
 
 struct SharedOptions {

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "durable/log.h"
-#include "upper/ledger/lines.h"
+#include "upper/lines.h"
 
 namespace ranpool::durable {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <thread>
 
-#include "api/ends/own_site.h"
-#include "api/ends/owning_node.h"
-#include "api/ends/recorded_application.h"
 #include "daemon/applied.h"
+#include "daemon/ends/own_site.h"
+#include "daemon/ends/owning_node.h"
+#include "daemon/ends/recorded_application.h"
 #include "daemon/folder.h"
 #include "daemon/node_process.h"
 #include "daemon/visit.h"
@@ -46,13 +46,10 @@ Network network_of(const config::Deployment& deployment, std::int64_t epoch) {
                   .uppers = settings.uppers,
                   .antennas = settings.phy.antennas,
                   .epoch = epoch,
-                  .tdd_pattern = settings.tdd_pattern,
-                  .lots = settings.lots};
+                  .tdd_pattern = settings.tdd_pattern};
   for (int site = 0; site < settings.sites; ++site) {
     network.site_names.push_back(deployment.site_name(site));
     network.site_uppers.push_back(settings.upper_of_site(site));
-    for (int cell = settings.carriers_per_site; cell < settings.cells_of(site); ++cell)
-      network.later_carriers[settings.carrier_id(site, cell)] = settings.carrier(site, cell);
   }
   for (int carrier = 0; carrier < settings.carriers(); ++carrier) {
     network.carrier_prbs.push_back(settings.prbs_of(carrier));
@@ -124,19 +121,14 @@ class SiteRole final : public daemon::Role {
   SiteRole(const daemon::NodeOptions& node, config::Deployment& of, OwnSite& own)
       : Role(node, of), own_(own) {}
 
-  std::size_t surviving_bytes(NodeId node) const override {
-    return daemon::own_site_bytes(deployment.settings, node.index());
+  std::size_t surviving_bytes(NodeId /*node*/) const override {
+    return daemon::own_site_bytes(deployment.settings);
   }
-  std::size_t released_surviving_bytes(NodeId node) const override {
-    // That layout cannot gain places.
-    if (!deployment.settings.numbering().lots_of(node.index()).empty()) return surviving_bytes(node);
+  std::size_t released_surviving_bytes(NodeId /*node*/) const override {
     return daemon::released_own_site_bytes(deployment.settings);
   }
-  bool describes_itself(NodeId node, Bytes surviving) const override {
-    return daemon::own_site_describes_itself(deployment.settings, node.index(), surviving);
-  }
-  std::vector<std::uint8_t> grown(NodeId node, Bytes surviving) const override {
-    return daemon::grown_own_site(deployment.settings, node.index(), surviving);
+  bool describes_itself(NodeId /*node*/, Bytes surviving) const override {
+    return daemon::own_site_describes_itself(deployment.settings, surviving);
   }
   std::unique_ptr<daemon::Attachment> attach(const live::AddressBook& book) const override {
     if (book.hosted_with(options.node).size() > 1) {
@@ -184,14 +176,9 @@ void bring_up_to_date(const Network& known, std::atomic<bool>& has_told, const c
                       NodeId node, const AttachOptions& options) {
   const Network now = network_of(deployment, known.epoch);
   const auto concerning = [&](const Network& network) {
-    const protocol::Numbering numbers = network.numbering();
-    std::vector<std::pair<protocol::Carrier, std::uint32_t>> all;
-    for (int site = 0; site < network.sites; ++site) {
-      for (int cell = 0;
-           cell < numbers.cells(site) && (node.kind() != NodeKind::kSite || site == node.index()); ++cell)
-        all.emplace_back(network.carrier(numbers.carrier(site, cell)), numbers.places(site).size());
-    }
-    return all;
+    const std::span all(network.carriers);
+    const std::size_t count = network.carriers_per_site;
+    return node.kind() == NodeKind::kSite ? all.subspan(node.index() * count, count) : all;
   };
   if (deployment.settings.version == 0 || node.kind() == NodeKind::kServer) return;
   if (std::ranges::equal(concerning(known), concerning(now)) && !(has_told && options.on_network)) return;

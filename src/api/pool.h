@@ -4,7 +4,6 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <memory>
 #include <stop_token>
 #include <vector>
@@ -13,7 +12,6 @@
 #include "nr/coding/code_block_decoder.h"
 #include "phy/pdsch_mapper.h"  // IWYU pragma: export
 #include "protocol/carrier.h"
-#include "protocol/numbering.h"
 #include "ru/fapi.h"
 #include "upper/application.h"
 
@@ -25,11 +23,10 @@ namespace ranpool {
 inline constexpr std::size_t kCheckBytes = 8;
 
 /// The size of a transport block of 1 to 273 PRBs at MCS 0 to 27, on 1 to 4 layers. Throws InputError.
-std::size_t block_bytes(int prbs, int mcs, int layers = 1, bool double_symbol = false);
+std::size_t block_bytes(int prbs, int mcs, int layers = 1);
 
 struct Network {
   int sites = 0;
-  /// These two give the pool's first numbers, and stay as they are when a site outgrows them.
   int carriers_per_site = 0;
   int users_per_carrier = 0;
   int prbs = 0;  ///< of the widest carrier
@@ -49,19 +46,10 @@ struct Network {
   std::string tdd_pattern = {};
   /// The upper node that each site is dealt to.
   std::vector<int> site_uppers = {};
-  /// What sites have gained beyond the first numbers. `carriers`, `carrier_prbs` and `users` leave that out.
-  std::vector<protocol::Lots> lots = {};
-  std::map<CarrierId, protocol::Carrier> later_carriers = {};
-
-  /// Gives each site's carriers and each carrier's users, however the pool has grown. It is a view of this.
-  protocol::Numbering numbering() const { return {carriers_per_site, users_per_carrier, lots}; }
-  const protocol::Carrier& carrier(CarrierId id) const {
-    return id < protocol::kLaterCarriers ? carriers.at(id) : later_carriers.at(id);
-  }
 
   /// Whether the carrier has a slot of that direction which `slot` names. It counts 0.5 ms at any spacing.
   bool carries(CarrierId carrier, Direction direction, Slot slot) const {
-    return this->carrier(carrier).carries(tdd_pattern, direction, slot);
+    return carriers.at(carrier).carries(tdd_pattern, direction, slot);
   }
   int users() const { return sites * carriers_per_site * users_per_carrier; }
 };
@@ -90,7 +78,7 @@ struct AttachOptions {
   /// the site or the application, and before any call that rests on the new network. Without it, the program
   /// keeps its `Pool::network`, and the node logs when it should be restarted.
   /// A carrier with another `cell_id` is another cell. The last one's users end, and their blocks may still
-  /// come until then. A site takes later numbers only at a start.
+  /// come until then.
   std::function<void(const Network&)> on_network = {};
   /// Called just before `run_upper` returns, if acknowledged blocks are or may be lost. The program should
   /// then exit with 1, as `ranpool upper` does.

@@ -8,17 +8,17 @@
 
 namespace ranpool {
 
-/// `site * carriers_per_site + index`, unless the site has outgrown that: see protocol/numbering.h.
+/// `site * carriers_per_site + index`.
 using CarrierId = std::uint32_t;
 /// `carrier * users_per_carrier + index`: a place on a carrier, which one user after another takes, as with
-/// an RNTI. It may have a later number too.
+/// an RNTI.
 using UserId = std::uint32_t;
 /// Counts the users of one place from 0.
 using Generation = std::uint32_t;
 /// An uplink block's number in its place: its user's generation, above the count of that user's earlier
 /// blocks. So all of an earlier user's numbers are below any of a later one's.
 using Seq = std::uint64_t;
-/// Ranks a node's boots: it rises with each, from 1.
+/// A node's incarnation number: it rises with each start, from 1.
 using Life = std::uint32_t;
 /// A nonce for each start of a node, never 0. It tells apart two starts that claim the same life, and what
 /// echoes it was sent after that start.

@@ -8,7 +8,7 @@ constinit const Prices kPrices{
     .flat = 0.97,
     .tracked = 0.88,
     .layers = 1.02,
-    .equalised = 0.92,
+    .equalised = 0.95,
     .encoding = 1.07,
     .round = 1.16,
     .block = 0.68,

@@ -39,8 +39,6 @@ class SlotTimer {
     for (next_ = std::max(next_, last - catch_up_ + 1); next_ <= last;) visit(next_++);
     return time_of(next_);
   }
-  /// No slot is visited twice for it.
-  void move_to(Nanos offset) { offset_ = offset; }
   Nanos time_of(Slot slot) const { return slot_start(slot) + offset_; }
   bool passed(Slot slot) const { return slot < next_; }
 

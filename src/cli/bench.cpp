@@ -7,7 +7,6 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "cli/vector_option.h"
 #include "nr/coding/block_codec.h"
 #include "nr/coding/crc.h"
@@ -92,11 +91,17 @@ void add_bench_commands(CLI::App& app) {
 
   CLI::App* decode =
       bench->add_subcommand("decode", "Time the LDPC decoder on one core, without early stop; prints JSON");
-  add_number(*decode, "--bg", arguments->graph, 1, 2, "Base graph")->required();
+  decode->add_option("--bg", arguments->graph, "Base graph")->required()->check(CLI::Range(1, 2));
   decode->add_option("--z", arguments->z, "Lifting size")->required();
-  add_number(*decode, "--coded-bits", arguments->coded_bits, 1, 1 << 20, "Bits received")->required();
-  add_number(*decode, "--iterations", arguments->iterations, 1, 1000, "Iterations a block")->required();
-  add_defaulted(*decode, "--seconds", arguments->seconds, 0.001, 60.0, "How long to measure");
+  decode->add_option("--coded-bits", arguments->coded_bits, "Bits received")
+      ->required()
+      ->check(CLI::Range(1, 1 << 20));
+  decode->add_option("--iterations", arguments->iterations, "Iterations a block")
+      ->required()
+      ->check(CLI::Range(1, 1000));
+  decode->add_option("--seconds", arguments->seconds, "How long to measure")
+      ->check(CLI::Range(0.001, 60.0))
+      ->capture_default_str();
   add_vector_option(*decode);
   decode->callback([arguments] { bench_decode(*arguments); });
   add_bench_server_command(*bench);

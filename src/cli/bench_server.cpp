@@ -4,9 +4,8 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "live/system.h"
-#include "sim/bench/replay.h"
+#include "rig/bench/replay.h"
 
 namespace ranpool::cli {
 namespace {
@@ -68,9 +67,14 @@ void add_bench_server_command(CLI::App& bench) {
   CLI::App* command = bench.add_subcommand(
       "server",
       "Feed one server prepared traffic as fast as it can take it, and check every answer; prints JSON");
-  add_defaulted(*command, "--cores", arguments->cores, 1, 128, "The server's cores, which should be idle");
-  add_defaulted(*command, "--sites-per-core", arguments->sites_per_core, 1, 25,
-                "How much traffic to prepare; the speed does the rest");
+  command->add_option("--cores", arguments->cores, "The server's cores, which should be idle")
+      ->check(CLI::Range(1, 128))
+      ->capture_default_str();
+  command
+      ->add_option("--sites-per-core", arguments->sites_per_core,
+                   "How much traffic to prepare; the speed does the rest")
+      ->check(CLI::Range(1, 25))
+      ->capture_default_str();
   command->add_option("--set", arguments->overrides,
                       "key.path=value, in the scenario that makes the traffic");
   command->footer("Example:\n  ranpool bench server --cores 8 --set traffic.small_share=1");

@@ -1,4 +1,4 @@
-#include "sizing/capacity/capacity.h"
+#include "rig/capacity/capacity.h"
 
 #include <fmt/core.h>
 
@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "cli/run_options.h"
 
 namespace ranpool::cli {
@@ -69,8 +68,7 @@ class Search {
  private:
   static Json figures_of(const Json& report, int sites) {
     Json figures = {{"mode", report.at("mode")}, {"time_scale", report.at("time_scale")}, {"sites", sites}};
-    for (const char* key : {"split", "carriers", "pool_cores", "carriers_per_core"})
-      figures[key] = report.at(key);
+    for (const char* key : {"carriers", "pool_cores", "carriers_per_core"}) figures[key] = report.at(key);
     figures["offered_load"] = report.at("uplink").at("offered_load");
     figures["p99_us"] = report.at("uplink").at("latency_us").at("p99");
     return figures;
@@ -154,11 +152,15 @@ void add_capacity(CLI::App& app, ExitStatus& status) {
   command->add_option("--out", arguments->launch.out, "The folder for each trial's report")
       ->type_name("DIR")
       ->capture_default_str();
-  add_defaulted(*command, "--seeds", arguments->seeds, 1, 100, "Consecutive seeds that must all hold");
-  add_defaulted(*command, "--trials", arguments->trials, 1, 99,
-                "Live runs for each seed, most of which must pass");
-  add_defaulted(*command, "--trial-s", arguments->trial_s, 0.01, 3600.0,
-                "The longest live run, unless the scenario has events");
+  command->add_option("--seeds", arguments->seeds, "Consecutive seeds that must all hold")
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
+  command->add_option("--trials", arguments->trials, "Live runs for each seed, most of which must pass")
+      ->check(CLI::Range(1, 99))
+      ->capture_default_str();
+  command->add_option("--trial-s", arguments->trial_s, "The longest live run, unless the scenario has events")
+      ->check(CLI::Range(0.01, 3600.0))
+      ->capture_default_str();
   command->add_flag("--simulated", arguments->simulated, "Search in the simulator instead");
   command->callback([arguments, &status] { status = find_capacity(*arguments); });
 }

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "cli/number_option.h"
 
 namespace ranpool::cli {
 namespace {
@@ -18,8 +17,9 @@ void CaptureFlags::add_to(CLI::App& command) {
       ->type_name("SECONDS")
       ->needs(pcap);
   command.add_option("--pcap-site", site_, "Capture this site only")->type_name("N")->needs(pcap);
-  add_defaulted(command, "--pcap-mb", megabytes_, 1,
-                static_cast<int>(rig::CaptureOptions::kMostBytes / kMegabyte), "End the capture at this size")
+  command.add_option("--pcap-mb", megabytes_, "End the capture at this size")
+      ->check(CLI::Range(1, static_cast<int>(rig::CaptureOptions::kMostBytes / kMegabyte)))
+      ->capture_default_str()
       ->needs(pcap);
   command
       .add_flag("--pcap-as-sent", as_sent_,

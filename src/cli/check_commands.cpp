@@ -3,10 +3,10 @@
 #include <system_error>
 
 #include "base/error.h"
-#include "check/print_history.h"
-#include "check/report/compare.h"
-#include "check/report/report.h"
 #include "cli/commands.h"
+#include "rig/check/print_history.h"
+#include "rig/report/compare.h"
+#include "rig/report/report.h"
 
 namespace ranpool::cli {
 namespace {
@@ -38,18 +38,7 @@ void add_history(CLI::App& app) {
   };
   auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("history", "Print a run's history as JSON lines");
-  command->footer(R"(The kinds of record, in `ev`:
-  attempt                  A site's attempt of block `seq` of a `user`, and its `end`
-  hold                     A server holds a block
-  deliver, recovered, gap  The upper node handed a block over, did so late, or skipped up to `next`
-  submit, air              A downlink slot was handed in, or aired
-  leave, dismiss, forgot   A user left, a removed site ended it, or its site lost all users
-  orphan, end              The upper node found that a user had lost its site, or ended it
-  undo                     The application had lost its latest `calls`
-  rewind, aside            Cursors of a release before 0.7.0 were used
-
-Example:
-  ranpool history out --user 77)");
+  command->footer("Example:\n  ranpool history out --user 77");
   command->add_option("DIR", options->dir, kDirHelp)->required();
   command->add_option("--node", options->node, "Only what this node recorded, such as site-3");
   command->add_option("--carrier", options->filter.carrier, "Only this carrier");

@@ -7,7 +7,6 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/files.h"
-#include "cli/number_option.h"
 #include "cli/vector_option.h"
 #include "nr/coding/block_codec.h"
 #include "nr/coding/llr_scale.h"
@@ -109,7 +108,9 @@ void add_codec_commands(CLI::App& app, ExitStatus& status) {
   CLI::App* encoder = codec->add_subcommand("encode", "A block's bytes to its rate-matched bits");
   encoder->footer("Example:" + encode_example);
   add_code_options(*encoder, *arguments);
-  add_defaulted(*encoder, "--rv", arguments->rvs[0], 0, 3, "Redundancy version");
+  encoder->add_option("--rv", arguments->rvs[0], "Redundancy version")
+      ->check(CLI::Range(0, 3))
+      ->capture_default_str();
   encoder->add_option("IN", arguments->in, "The transport block")->required();
   encoder->add_option("OUT", arguments->out, "The coded bits, packed first bit highest")->required();
   encoder->callback([arguments] { encode(*arguments); });
@@ -118,15 +119,18 @@ void add_codec_commands(CLI::App& app, ExitStatus& status) {
       codec->add_subcommand("decode", "Soft bits to a block's bytes; exits with 1 if it does not decode");
   decoder->footer("Example:" + decode_example);
   add_code_options(*decoder, *arguments);
-  add_defaulted(*decoder, "--rv", arguments->rvs, 0, 3,
-                "Redundancy version of each transmission in IN, such as 0,2")
+  decoder->add_option("--rv", arguments->rvs, "Redundancy version of each transmission in IN, such as 0,2")
       ->delimiter(',')
-      ->allow_extra_args(false);
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0, 3))
+      ->capture_default_str();
   decoder->add_option("--tbs", arguments->block_bits, "Transport block size in bits")->required();
-  add_defaulted(*decoder, "--max-iterations", arguments->options.max_iterations, 1, 1000,
-                "For each code block");
-  add_number(*decoder, "--llr-scale", arguments->llr_scale, 0.01, 1000.0,
-             "What an LLR of 1 nat is in IN; estimated by default");
+  decoder->add_option("--max-iterations", arguments->options.max_iterations, "For each code block")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  decoder
+      ->add_option("--llr-scale", arguments->llr_scale, "What an LLR of 1 nat is in IN; estimated by default")
+      ->check(CLI::Range(0.01, 1000.0));
   decoder->add_option("IN", arguments->in, "One int8 LLR for each coded bit; positive means 0")->required();
   decoder->add_option("OUT", arguments->out, "The transport block")->required();
   decoder->callback([arguments, &status] { status = decode(*arguments); });

@@ -1,5 +1,7 @@
 #include "cli/drain_cause.h"
 
+#include <fmt/core.h>
+
 #include <sstream>
 
 #include "membership/http_client.h"
@@ -11,7 +13,9 @@ constexpr membership::Millis kPatience(2000);
 
 /// Empty if it does not answer, as one that serves no metrics.
 std::string read_readiness(live::Address address) try {
-  return membership::get_page(address, "/readyz", kPatience).body;
+  const membership::EtcdConfig plain;
+  const std::string url = fmt::format("http://{}/readyz", address.text());
+  return membership::HttpClient(plain).post({url, "", "", kPatience}, {}).body;
 } catch (const std::runtime_error&) {
   return "";
 }

@@ -4,13 +4,12 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "cli/run_options.h"
 #include "daemon/preflight.h"
-#include "launch/configure.h"
-#include "launch/deployment.h"
-#include "launch/released_state.h"
-#include "launch/rig_node.h"
+#include "rig/launch/configure.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/rig_node.h"
+#include "rig/released/state.h"
 
 namespace ranpool::cli {
 namespace {
@@ -31,12 +30,13 @@ void add_configure_command(CLI::App& app) {
       "  ranpool configure scenarios/small.yaml --out pool --servers pool-{0..2} --sites roof --uppers cu "
       "--no-switch");
   options->run.add_to(*command);
-  add_defaulted(*command, "--first-port", options->first_port, 1, 65'535,
-                "Processes listen on ports from this one up");
+  command->add_option("--first-port", options->first_port, "Processes listen on ports from this one up")
+      ->check(CLI::Range(1, 65'535))
+      ->capture_default_str();
   CLI::Option* start_in = command->add_option("--start-in", options->start_in_s, "Seconds from now to slot 0")
                               ->capture_default_str();
-  add_number(*command, "--start-at", options->start_at, std::int64_t{0}, std::int64_t{9'000'000'000},
-             "Slot 0 in seconds since 1970, as from `date +%s`")
+  command->add_option("--start-at", options->start_at, "Slot 0 in seconds since 1970, as from `date +%s`")
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{9'000'000'000}))
       ->excludes(start_in);
   rig::Hosts& hosts = options->hosts;
   const auto add_hosts = [&](const char* name, std::vector<std::string>& list, const char* help) {
@@ -137,7 +137,9 @@ void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const st
   command->footer(fmt::format("Example:\n  ranpool {} /dev/shm/pool{}", name, numbered ? " 0" : ""));
   command->add_option("DIR", options->node.folder, "The folder that `ranpool configure` wrote")->required();
   if (numbered) {
-    add_number(*command, "N", options->index, 0, NodeId::kMaxIndex, "Its number")->required();
+    command->add_option("N", options->index, "Its number")
+        ->required()
+        ->check(CLI::Range(0, NodeId::kMaxIndex));
   }
   command->add_flag("--poll", options->node.polls,
                     "Pin each thread to a CPU that this process may use (see taskset), and never sleep");

@@ -5,12 +5,11 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "cli/run_options.h"
-#include "launch/gather/gather.h"
 #include "live/system.h"
 #include "ops/doctor.h"
 #include "ops/key_files.h"
+#include "rig/gather/gather.h"
 
 namespace ranpool::cli {
 namespace {
@@ -26,7 +25,7 @@ void add_keygen(CLI::App& app) {
   CLI::App* command = app.add_subcommand("keygen", "Make a master key, and a key for each site");
   command->footer("Keys that DIR already has are kept.\n\nExample:\n  ranpool keygen --out keys --sites 240");
   command->add_option("--out", options->folder, "The folder for the keys")->required()->type_name("DIR");
-  add_number(*command, "--sites", options->sites, 1, 10'000, "How many sites")->required();
+  command->add_option("--sites", options->sites, "How many sites")->required()->check(CLI::Range(1, 10'000));
   command->callback([options] {
     const int written = ops::generate_keys(options->folder, options->sites);
     fmt::print(

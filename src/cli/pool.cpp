@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "check/run_facts.h"
 #include "cli/commands.h"
 #include "cli/drain_cause.h"
 #include "cli/numbers.h"
@@ -14,10 +13,11 @@
 #include "cli/pool_init.h"
 #include "cli/pool_words.h"
 #include "daemon/process_facts.h"
-#include "launch/deployment.h"
-#include "launch/gather/process_facts.h"
 #include "live/listeners.h"
 #include "membership/map_store.h"
+#include "rig/check/run_facts.h"
+#include "rig/gather/process_facts.h"
+#include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
 namespace {
@@ -27,19 +27,6 @@ using membership::PoolMap;
 using membership::State;
 
 constexpr double kLongestWaitSeconds = 86'400;
-
-constexpr const char* kAdoptNotes =
-    "It counts once, for that node's sites and those that it has tried to take. After a refusal, it counts\n"
-    "only for the ledger that was refused. An empty ledger may only lack its mount, so it must have been\n"
-    "refused first. If other empty storage is refused after that, a second --empty admits any storage.\n\n";
-constexpr const char* kAcceptNotes =
-    "It clears the pages that `status` shows now, and their users end as unsettled. A later page needs it\n"
-    "again. A host that was replaced on a shared folder passes for one that has restarted, so make sure\n"
-    "yourself that such an old host is off.\n\n";
-constexpr const char* kAdvanceNotes =
-    "First repeat the commands that the store has lost, but for `accept` and `adopt`. If no node runs, give\n"
-    "`apply` in a server's folder. Every server then counts as restarted, so a site that is off without a\n"
-    "clean stop will page. If a stopped node is left draining, start it, or remove it with --force.\n\n";
 
 struct Options {
   std::filesystem::path folder;
@@ -210,7 +197,7 @@ void require_shared_storage(const Options& options, const Pool& pool, const std:
   const membership::TurnBook book = read_turns(options, pool.settings);
   const std::set<int> sites = sites_named(nodes, pool.settings, book);
   for (const auto& [site, turn] : book.turns) {
-    if (!sites.contains(site) || turn.tenure.number != 0) continue;
+    if (!sites.contains(site) || turn.holder.term != 0) continue;
     throw InputError(fmt::format(
         "the application of upper-{} does not share its storage, so no site can move to it or from it",
         book.upper_of(site, pool.settings)));
@@ -335,18 +322,17 @@ void advance_map(const Options& options) {
 }
 
 CLI::App* add_verb(CLI::App& pool, Options& options, const std::string& name, const std::string& what,
-                   const std::string& example, const char* notes = "") {
+                   const std::string& example) {
   CLI::App* command = pool.add_subcommand(name, what);
-  command->footer(fmt::format("{}Example:\n  ranpool pool {} /var/lib/ranpool{}", notes, name, example));
+  command->footer(fmt::format("Example:\n  ranpool pool {} /var/lib/ranpool{}", name, example));
   command->add_option("DIR", options.folder, "The folder of `ranpool configure`, or of a `ranpool run`")
       ->required();
   return command;
 }
 
 void add_words(CLI::App& pool, const std::shared_ptr<Options>& options) {
-  const auto add_word = [&](auto give, const char* name, const char* what, const char* example,
-                            const char* notes = "") {
-    CLI::App* command = add_verb(pool, *options, name, what, example, notes);
+  const auto add_word = [&](auto give, const char* name, const char* what, const char* example) {
+    CLI::App* command = add_verb(pool, *options, name, what, example);
     command->add_option("NODE", options->nodes,
                         "site-N, or upper-N for all of its sites; by default every site");
     command->callback([options, give] { give(*options); });
@@ -366,12 +352,11 @@ void add_words(CLI::App& pool, const std::shared_ptr<Options>& options) {
   const auto accept = [](const Options& given) {
     accept_pages(given.folder, given.nodes, given.powered_off);
   };
-  add_word(adopt, "adopt", "Let an upper node go on from an old ledger, or from an empty one", " upper-0",
-           kAdoptNotes)
+  add_word(adopt, "adopt", "Let an upper node go on from an old ledger, or from an empty one", " upper-0")
       ->add_flag("--empty", options->empty,
                  "The storage is gone for good: admit the empty ledger that was refused");
   add_word(accept, "accept", "Clear the page that a loss cannot be ruled out, or that a ledger went back",
-           " site-17", kAcceptNotes)
+           " site-17")
       ->add_flag(
           "--powered-off", options->powered_off,
           "Most servers are silent or were replaced, and you have made sure that their old hosts are off");
@@ -385,9 +370,7 @@ void add_pool_commands(CLI::App& app) {
   pool->footer("Example:\n  ranpool pool drain /var/lib/ranpool server-4 --wait 30");
   const auto options = std::make_shared<Options>();
 
-  CLI::App* status =
-      add_verb(*pool, *options, "status",
-               "Show the pool map, which nodes answer, the sites' pairs and their latency", "");
+  CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map, and which nodes answer", "");
   status->add_flag("--json", options->json, "Print only the map, as it is stored");
   status->callback([options] { show_status(*options); });
 
@@ -448,9 +431,8 @@ void add_pool_commands(CLI::App& app) {
     apply_configuration(options->folder, options->apply);
   });
 
-  CLI::App* advance =
-      add_verb(*pool, *options, "advance", "Have nodes follow a store that has gone back to an older map",
-               " 17", kAdvanceNotes);
+  CLI::App* advance = add_verb(*pool, *options, "advance",
+                               "Have nodes follow a store that has gone back to an older map", " 17");
   // Versions never go back, so a mistyped one must leave room for later changes.
   constexpr node::MapVersion kMostKnown = 4'000'000'000;
   advance->add_option("VERSION", options->known_version, "The newest that any node has seen")

@@ -1,19 +1,19 @@
 #include "cli/pool_apply.h"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <sys/utsname.h>
 
 #include "base/error.h"
-#include "check/run_facts.h"
 #include "config/cell_changes.h"
 #include "config/reading.h"
 #include "config/text.h"
 #include "daemon/applied.h"
 #include "daemon/folder.h"
-#include "launch/deployment.h"
 #include "live/listeners.h"
 #include "live/network_check.h"
 #include "protocol/fingerprint.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
 namespace {
@@ -46,8 +46,7 @@ void require_network_to_follow(const Shape& last, const Shape& next, const confi
         fmt::format("under DPDK, running servers cannot join the multicast groups of new ones. {}",
                     config::kWhileStopped));
   }
-  if (!book.switch_uplink.empty() &&
-      (next.servers > last.servers || !have_same_ends(last, next) || next.equipment != last.equipment))
+  if (!book.switch_uplink.empty() && (next.servers > last.servers || !have_same_ends(last, next)))
     throw InputError("the switch emulator follows no change: configure the pool with --no-switch");
 }
 
@@ -107,44 +106,6 @@ void print_changes(const Shape& last, const Shape& next) {
                after == before + 1 ? "" : fmt::format(" to {}-{}", kind, after - 1));
   }
   for (const config::CellChange& change : cell_changes(last, next)) fmt::print("{}\n", change.words);
-  if (const int users = count_users(next, 0, 0); users != count_users(last, 0, 0))
-    fmt::print("Users of each carrier: from {} to {}\n", count_users(last, 0, 0), users);
-  std::vector<std::string> grown;
-  for (int site = 0; site < std::ssize(last.sites); ++site) {
-    if (last.sites[site].lots != next.sites[site].lots) grown.push_back(NodeId::site(site).name());
-  }
-  if (grown.empty()) return;
-  fmt::print(
-      "Restart {} to take the new carriers and users, when it suits you. Their numbers do not follow from "
-      "carriers_per_site, so the site's and the application's programs must ask Network::numbering.\n",
-      grown.size() > 1 && grown.size() == last.sites.size() ? "each site"
-                                                            : fmt::to_string(fmt::join(grown, ", ")));
-}
-
-/// One line for all the servers that have the same change. A new server's is from nothing.
-void print_server_changes(const protocol::Settings& last, const protocol::Settings& next) {
-  std::map<std::pair<std::string, std::string>, std::vector<int>> changes;
-  for (int index = 0; index < next.servers; ++index) {
-    const NodeId id = NodeId::server(index);
-    const bool is_new = index >= last.servers;
-    const auto note = [&](const char* what, const std::string& from, const std::string& to) {
-      if (is_new ? to.empty() : from == to) return;
-      const std::string origin = is_new || from.empty() ? "" : "from " + from + " to ";
-      changes[{what, origin + (to.empty() ? "none" : to)}].push_back(index);
-    };
-    note("office", last.office_name(id), next.office_name(id));
-    note("rack", last.server(id).rack, next.server(id).rack);
-    note("host", last.server(id).host, next.server(id).host);
-    // The line of pool.port_gbps speaks for a server that has no rate of its own.
-    if (last.server(id).port_gbps > 0 || next.server(id).port_gbps > 0) {
-      note("port", fmt::format("{:g} Gbit/s", last.port_gbps_of(id)),
-           fmt::format("{:g} Gbit/s", next.port_gbps_of(id)));
-    }
-  }
-  for (const auto& [change, servers] : changes) {
-    fmt::print("The {} of server{}{}: {}\n", change.first, servers.size() > 1 ? "s " : "-",
-               fmt::join(servers, ", "), change.second);
-  }
 }
 
 class Change {
@@ -198,7 +159,6 @@ class Change {
       daemon::save_applied(folder_, next);
     }
     print_changes(last, next.shape);
-    if (next.stops == newest.stops) print_equipment(newest, last, next, applied.settings);
     if (options_.is_stopped && next.shape.sites.size() > last.sites.size())
       fmt::print("Run `ranpool pool init DIR` for the new sites, once their upper nodes have started.\n");
     fmt::print("The configuration {} at version {}.\n", options_.dry_run ? "would be" : "is", next.version);
@@ -206,21 +166,6 @@ class Change {
   }
 
  private:
-  void print_equipment(const Configuration& newest, const Shape& last, const Configuration& next,
-                       const protocol::Settings& applied) const {
-    for (const std::string& words : equipment_changes(last, next.shape, founding_.settings))
-      fmt::print("{}\n", words);
-    config::Deployment running = founding_;
-    newest.lay_over(running);
-    print_server_changes(running.settings, applied);
-    for (int index = 0; index < last.servers; ++index) {
-      const NodeId server = NodeId::server(index);
-      if (const int cores = applied.cores_of(server); cores != running.settings.cores_of(server))
-        fmt::print("{} takes {} cores at its next start: drain it, restart it and add it again.\n",
-                   server.name(), cores);
-    }
-  }
-
   // A key outlives its pool. The map shows whether that still uses the store.
   std::optional<Configuration> of_this_pool(const std::optional<Configuration>& stored) const {
     return stored && stored->epoch == book_.epoch ? stored : std::nullopt;
@@ -281,19 +226,20 @@ class Change {
     Shape last = newest.shape;
     if (options_.may_renumber) {
       last.carriers_per_site = present.carriers_per_site;
-      last.users_per_carrier = present.users_per_carrier;
-      for (Shape::Site& site : last.sites) {
+      for (Shape::Site& site : last.sites)
         site.cells.resize(std::min<std::size_t>(site.cells.size(), last.carriers_per_site));
-        site.lots.clear();
-      }
       // 0.7.0 numbered the cells by the rows of the file that never ran.
       const Shape as_run = shape_of(founding_);
       for (std::size_t site = 0;
            newest.applied_ns == 0 && site < std::min(last.sites.size(), as_run.sites.size()); ++site)
         last.sites[site].cells = as_run.sites[site].cells;
+    } else if (const int users = wanted_.settings.users_per_carrier; users != before.users_per_carrier) {
+      throw InputError(fmt::format(
+          "carrier.users cannot change from {} to {}, since every ledger and stored block goes by the users' "
+          "numbers. That takes a new pool. If the ledgers are of {} already, give --stopped and --renumber",
+          before.users_per_carrier, users, users));
     }
     if (last.carriers_per_site == 0) last.carriers_per_site = before.carriers_per_site;
-    if (last.users_per_carrier == 0) last.users_per_carrier = before.users_per_carrier;
     return last;
   }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "check/run_facts.h"
 #include "daemon/applied.h"
-#include "launch/deployment.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
 

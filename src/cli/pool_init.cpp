@@ -1,6 +1,5 @@
 #include "cli/pool_init.h"
 
-#include "base/error.h"
 #include "cli/numbers.h"
 #include "cli/pool_words.h"
 #include "membership/map_store.h"
@@ -34,27 +33,18 @@ Sites without_turn(Sites sites, const TurnBook& book) {
   return sites;
 }
 
-/// Admits the marks that show for `sites`, until each of `awaited` has its turn or the time is over. It
-/// brings `settings` up to date if the store names an upper node that has been added meanwhile.
-TurnBook admit(const std::filesystem::path& folder, membership::MapStore& store, protocol::Settings& settings,
-               const Sites& sites, const Sites& awaited, double wait_s) {
+/// Admits the marks that show for `sites`, until each of `awaited` has its turn or the time is over.
+TurnBook admit(membership::MapStore& store, const protocol::Settings& settings, const Sites& sites,
+               const Sites& awaited, double wait_s) {
   const auto end = std::chrono::steady_clock::now() + std::chrono::duration<double>(wait_s);
   for (Sites said;;) {
     Sites admitted;
-    TurnBook book;
-    try {
-      book = update_turns(store, settings, [&](TurnBook& newest) {
-        admitted.clear();
-        for (auto& [site, turn] : newest.turns) {
-          if (sites.contains(site) && turn.admit() && !said.contains(site)) admitted.insert(site);
-        }
-      });
-    } catch (const InputError&) {
-      const int known = settings.uppers;
-      settings = Pool(folder).settings;
-      if (settings.uppers <= known) throw;
-      continue;
-    }
+    TurnBook book = update_turns(store, settings, [&](TurnBook& newest) {
+      admitted.clear();
+      for (auto& [site, turn] : newest.turns) {
+        if (sites.contains(site) && turn.admit() && !said.contains(site)) admitted.insert(site);
+      }
+    });
     if (!admitted.empty()) fmt::print("Admitted as new: {}.\n", by_upper(admitted, book, settings));
     std::fflush(stdout);
     said.merge(admitted);
@@ -67,7 +57,7 @@ TurnBook admit(const std::filesystem::path& folder, membership::MapStore& store,
 
 void init_pool(const std::filesystem::path& folder, const std::vector<std::string>& names,
                std::optional<double> wait_s) {
-  Pool pool(folder);
+  const Pool pool(folder);
   const auto map = membership::open_store(folder);
   membership::PoolMap pool_map = pool_map_of(*map, map->read({}), pool.settings);
   pool_map.leave_out(pool.book.spares);
@@ -88,11 +78,12 @@ void init_pool(const std::filesystem::path& folder, const std::vector<std::strin
     fmt::print("Slot 0 starts in {:.0f} s, and upper nodes show up only just before it.\n", to_slot_0_s);
   const double patience_s =
       wait_s.value_or(std::max(to_slot_0_s, 0.0) + kForNodesToStart + kForATurn * pool.book.time_scale);
-  const TurnBook after = admit(folder, *store, pool.settings, fresh, awaited, patience_s);
+  const TurnBook after = admit(*store, pool.settings, fresh, awaited, patience_s);
   if (const Sites missing = without_turn(awaited, after); !missing.empty()) {
     throw std::runtime_error(
         fmt::format("still missing after {:.0f} s: {}. Start what is missing, check that it uses {}, and run "
-                    "this command again",
+                    "this command "
+                    "again",
                     patience_s, by_upper(missing, after, pool.settings), store->name()));
   }
   fmt::print("The store has recorded every site{} that is in service.\n", names.empty() ? "" : " of those");
@@ -100,7 +91,7 @@ void init_pool(const std::filesystem::path& folder, const std::vector<std::strin
 
 void init_added_sites(const std::filesystem::path& folder, const Pool& pool, const Sites& sites) {
   if (sites.empty()) return;
-  protocol::Settings settings = pool.settings;
+  const protocol::Settings& settings = pool.settings;
   const auto store = membership::open_turn_store(folder, settings);
   const TurnBook before = turn_book_of(*store, store->read({}), settings);
   // An upper node that has never run is started only after this command.
@@ -112,7 +103,7 @@ void init_added_sites(const std::filesystem::path& folder, const Pool& pool, con
   Sites awaited = sites;
   std::erase_if(awaited, [&](int site) { return !started.contains(settings.upper_of_site(site)); });
   const TurnBook after =
-      admit(folder, *store, settings, sites, awaited, kForRunningNodes + kForATurn * pool.book.time_scale);
+      admit(*store, settings, sites, awaited, kForRunningNodes + kForATurn * pool.book.time_scale);
   if (const Sites missing = without_turn(sites, after); !missing.empty()) {
     fmt::print(
         "Still missing: {}. Once that node has started with those sites, run `ranpool pool init DIR`.\n",

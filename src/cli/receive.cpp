@@ -2,7 +2,6 @@
 
 #include "cli/commands.h"
 #include "cli/files.h"
-#include "cli/number_option.h"
 #include "cli/vector_option.h"
 #include "phy/capture.h"
 
@@ -82,27 +81,29 @@ void add_receive_command(CLI::App& codec, ExitStatus& status) {
       "Example:\n  ranpool codec receive --prbs 25 --mcs 13 --first-prb 8 --rnti 17921 --n-id 500 --antennas "
       "2 "
       "--slots 4,14 grid.bin block.bin");
-  add_number(command, "--prbs", capture.prbs, 1, phy::kMaxPrbs, "Width of the allocation")->required();
-  add_number(command, "--mcs", capture.mcs, 0, phy::kMaxMcs, "Index in TS 38.214 table 5.1.3.1-2")
-      ->required();
-  add_defaulted(command, "--first-prb", capture.first_prb, 0, nr::kMaxGridPrbs - 1, "Counted from point A");
-  add_number(command, "--rnti", capture.rnti, 0, 65535, "The user's, for scrambling")->required();
-  add_number(command, "--n-id", capture.n_id, 0, 1023, "Identity for scrambling and DM-RS")->required();
+  const auto number = [&](const std::string& name, auto& field, int least, int most,
+                          const std::string& help) {
+    return command.add_option(name, field, help)->check(CLI::Range(least, most));
+  };
+  number("--prbs", capture.prbs, 1, phy::kMaxPrbs, "Width of the allocation")->required();
+  number("--mcs", capture.mcs, 0, phy::kMaxMcs, "Index in TS 38.214 table 5.1.3.1-2")->required();
+  number("--first-prb", capture.first_prb, 0, nr::kMaxGridPrbs - 1, "Counted from point A")
+      ->capture_default_str();
+  number("--rnti", capture.rnti, 0, 65535, "The user's, for scrambling")->required();
+  number("--n-id", capture.n_id, 0, 1023, "Identity for scrambling and DM-RS")->required();
   command.add_option("--antennas", arguments->config.antennas, "Receive streams in IN")
       ->check(CLI::IsMember({1, 2, 4}))
       ->capture_default_str();
-  add_number(command, "--slots", capture.slots, 0, INT32_MAX, "Slot of each transmission")
+  number("--slots", capture.slots, 0, INT32_MAX, "Slot of each transmission")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
-  add_number(command, "--rv", arguments->rvs, 0, 3,
-             "Redundancy version of each transmission; by default 0, 2, 3, 1")
+  number("--rv", arguments->rvs, 0, 3, "Redundancy version of each transmission; by default 0, 2, 3, 1")
       ->delimiter(',')
       ->allow_extra_args(false);
-  add_number(command, "--width", arguments->width, 2, 16,
-             "Bits of compressed samples; by default it follows the MCS");
-  add_defaulted(command, "--max-iterations", arguments->config.max_iterations, 1, 1000,
-                "For each code block");
+  number("--width", arguments->width, 2, 16, "Bits of compressed samples; by default it follows the MCS");
+  number("--max-iterations", arguments->config.max_iterations, 1, 1000, "For each code block")
+      ->capture_default_str();
   command.add_flag("--combine-at-radio", arguments->config.combine_at_radio,
                    "Equalise first, as a site does with radio.combining: radio");
   add_vector_option(command);

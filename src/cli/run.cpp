@@ -1,16 +1,13 @@
 #include <memory>
 
-#include "base/error.h"
-#include "check/report/report.h"
 #include "cli/capture_options.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "cli/run_options.h"
-#include "launch/deployment.h"
-#include "launch/door.h"
-#include "launch/launcher.h"
-#include "live/socket.h"
 #include "protocol/planted.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/door.h"
+#include "rig/launch/launcher.h"
+#include "rig/report/report.h"
 
 namespace ranpool::cli {
 
@@ -32,9 +29,12 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
           ->add_option("--metrics", options->launch.metrics_port,
                        "Serve metrics on this loopback port (0: any), and write DIR/prometheus.yml")
           ->type_name("PORT");
-  add_defaulted(*command, "--metrics-wait", options->launch.last_scrape_s, 0, 3600,
-                "Seconds to wait for a scrape of the final totals")
-      ->needs(metrics);
+  command
+      ->add_option("--metrics-wait", options->launch.last_scrape_s,
+                   "Seconds to wait for a scrape of the final totals")
+      ->check(CLI::Range(0, 3600))
+      ->needs(metrics)
+      ->capture_default_str();
   command->add_flag_callback(
       "--no-bundles", [options] { options->launch.bundle = false; },
       "Give servers UDP packets as a network would, to measure what bundles save");
@@ -49,8 +49,6 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
     rig::refuse_map_events(scenario);
     options->launch.capture = options->capture.for_scenario(scenario);
     options->launch.outside = rig::outside_nodes(scenario, options->outside);
-    if (!live::mtu_towards({.port = 1}))
-      throw InputError("the nodes talk over the loopback, which is down: run `ip link set lo up`");
     options->run.prepare_out();
     options->launch.out = options->run.out;
     rig::launch(scenario, options->launch);

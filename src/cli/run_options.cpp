@@ -8,8 +8,9 @@
 #include "cli/scenario_argument.h"
 #include "daemon/folder.h"
 #include "daemon/spool_places.h"
-#include "launch/deployment.h"
+#include "daemon/state_file.h"
 #include "ops/key_files.h"
+#include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
 namespace {

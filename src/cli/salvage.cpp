@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "daemon/folder.h"
 
 namespace ranpool::cli {
@@ -20,9 +19,9 @@ void add_salvage(CLI::App& app, ExitStatus& status) {
       app.add_subcommand("salvage", "Give a dead server's spool to a stopped server, which delivers it");
   command->footer("Example:\n  ranpool salvage /var/lib/ranpool 0 --from /mnt/old-disk/spool/server-3");
   command->add_option("DIR", options->heir.folder, "The folder that `ranpool configure` wrote")->required();
-  add_number(*command, "N", options->index, 0, NodeId::kMaxIndex,
-             "The number of the server on this host that takes the blocks")
-      ->required();
+  command->add_option("N", options->index, "The number of the server on this host that takes the blocks")
+      ->required()
+      ->check(CLI::Range(0, NodeId::kMaxIndex));
   command->add_option("--from", options->from, "The dead server's spool folder, which is left as it is")
       ->required()
       ->check(CLI::ExistingDirectory);

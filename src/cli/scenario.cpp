@@ -29,7 +29,8 @@ void describe_trace(const rig::Trace& trace, int sites) {
 
 void describe(const rig::Scenario& scenario) {
   const protocol::Settings& settings = scenario.settings;
-  fmt::print("# {} carriers on {} pool cores\n", settings.real_carriers(), settings.all_cores());
+  fmt::print("# {} carriers on {} pool cores\n", settings.real_carriers(),
+             settings.servers * settings.cores_per_server);
   fmt::print("# carriers: {}\n", rig::carriers_in_words(settings));
   if (scenario.traffic.trace_rows) {
     describe_trace(*scenario.traffic.trace_rows, settings.sites);

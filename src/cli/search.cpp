@@ -1,4 +1,4 @@
-#include "sim/search/search.h"
+#include "rig/search/search.h"
 
 #include <fmt/format.h>
 #include <fmt/os.h>
@@ -9,9 +9,8 @@
 #include <csignal>
 #include <filesystem>
 
-#include "base/parallel.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
+#include "rig/check/parallel.h"
 
 namespace ranpool::cli {
 namespace {
@@ -102,7 +101,7 @@ ExitStatus run_search(Arguments& arguments) {
   std::vector<search::Failure> shrunk = result.failures;
   // Whether any beyond these were begun depends on how the threads ran, and one can take minutes.
   const std::size_t asked_for = std::min(shrunk.size(), options.max_failures);
-  parallel_for(asked_for, options.threads, [&](std::size_t item, int) {
+  rig::parallel_for(asked_for, options.threads, [&](std::size_t item, int) {
     const auto earlier = std::span(result.failures).first(item);
     if (std::ranges::count(earlier, shrunk[item].headline, &search::Failure::headline) >=
         kShrunkOfEachSymptom)
@@ -120,15 +119,20 @@ ExitStatus run_search(Arguments& arguments) {
 void add_search(CLI::App& app, ExitStatus& status) {
   auto arguments = std::make_shared<Arguments>();
   search::Options& options = arguments->options;
-  options.threads = thread_count(0);
+  options.threads = rig::thread_count(0);
   CLI::App* command = app.add_subcommand(
       "search", "Simulate random networks under random faults, and check safety and progress in each");
   command->add_option("--seed", options.first_seed, "The first schedule; the rest count up from it")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();
-  add_defaulted(*command, "--schedules", options.schedules, 1, 1'000'000'000, "How many to play");
-  add_number(*command, "--jobs", options.threads, 1, 1024, "Threads; all cores unless given");
-  add_defaulted(*command, "--max-failures", options.max_failures, 1, 1'000'000, "Stop after this many");
+  command->add_option("--schedules", options.schedules, "How many to play")
+      ->check(CLI::Range(1, 1'000'000'000))
+      ->capture_default_str();
+  command->add_option("--jobs", options.threads, "Threads; all cores unless given")
+      ->check(CLI::Range(1, 1024));
+  command->add_option("--max-failures", options.max_failures, "Stop after this many")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
   command->add_option("--set", options.overrides, "key.path=value, in every schedule")
       ->allow_extra_args(false);
   command->add_option("--out", arguments->out, "Where failing schedules go, as scenario files")
@@ -142,17 +146,14 @@ void add_search(CLI::App& app, ExitStatus& status) {
       ->delimiter(',');
   command->add_flag("--power-cuts", options.power_cuts,
                     "End each schedule with the upper layers stopped and a power cut of every server");
-  add_defaulted(*command, "--mixed", options.mixed_share, 0.0, 1.0,
-                "The share of schedules whose carriers differ in spacing, duplex, antennas and layers");
-  options.array_share = 0.1;
-  add_defaulted(*command, "--arrays", options.array_share, 0.0, 1.0,
-                "The share of schedules with radio.combining: radio, and up to 64 antennas");
-  add_defaulted(*command, "--real-cells", options.real_share, 0.0, 1.0,
-                "The share of schedules whose carriers differ in TDD pattern, special slot and offset");
-  add_defaulted(*command, "--offices", options.office_share, 0.0, 1.0,
-                "The share of schedules with offices, and the loss of one");
-  add_defaulted(*command, "--disk", options.disk_share, 0.0, 1.0,
-                "The share of schedules with pool.ack_after: disk");
+  command
+      ->add_option("--mixed", options.mixed_share,
+                   "The share of schedules whose carriers differ in spacing, duplex, antennas and layers")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  command->add_option("--disk", options.disk_share, "The share of schedules with pool.ack_after: disk")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
   command->add_flag("--print", arguments->print, "Only print the first schedule, as a scenario file");
   command->footer(
       "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=no_third_copy "

@@ -5,13 +5,12 @@
 
 #include "cli/capture_options.h"
 #include "cli/commands.h"
-#include "cli/number_option.h"
 #include "cli/run_options.h"
-#include "launch/cores.h"
 #include "live/system.h"
 #include "rig/capture/pcap.h"
-#include "sim/simulator.h"
-#include "sim/witness/verdict.h"
+#include "rig/launch/cores.h"
+#include "rig/sim/simulator.h"
+#include "rig/witness/verdict.h"
 
 namespace ranpool::cli {
 namespace {
@@ -83,8 +82,10 @@ void add_simulate(CLI::App& app, ExitStatus& status) {
   auto capture = std::make_shared<CaptureFlags>();
   capture->add_to(*command);
   auto threads = std::make_shared<int>(0);
-  add_number(*command, "--threads", *threads, 1, 256,
-             "Changes only the speed. The default suits the network and the machine");
+  command
+      ->add_option("--threads", *threads,
+                   "Changes only the speed. The default suits the network and the machine")
+      ->check(CLI::Range(1, 256));
   command->footer(
       "Example:\n  ranpool simulate scenarios/kestrel.yaml --set duration_s=0.5 --out runs/kestrel");
   command->callback(

@@ -14,4 +14,7 @@ namespace ranpool::compression {
 /// as long as the result.
 void compress_modulation(std::span<const nr::Point> grid, int qm, MutableBytes out);
 
+/// The reverse. `grid` is exactly as long as the result.
+void expand_modulation(Bytes bytes, int qm, std::span<nr::Point> grid);
+
 }  // namespace ranpool::compression

@@ -3,7 +3,6 @@
 #include "config/feasible.h"
 #include "config/keys.h"
 #include "config/reading.h"
-#include "protocol/groups.h"
 #include "protocol/placement.h"
 
 namespace ranpool::config {
@@ -34,19 +33,6 @@ Deployment parse(const std::string& yaml, const std::filesystem::path& file, boo
 
 }  // namespace
 
-// Each group costs messages and smaller batches. They gain nothing where a core has several sites anyway.
-double Deployment::most_of_a_group() const {
-  constexpr double kForOneCore = 4;
-  constexpr double kCoresOfASite = 3;
-  // That baseline gives each site its own cores.
-  if (largest_group == kWholeSites || settings.policy == protocol::Policy::kDedicated) return HUGE_VAL;
-  if (largest_group != kAutoGroups) return largest_group;
-  const protocol::Settings& first = settings.as_founded();
-  double all = 0;
-  for (int id = 0; id < first.carriers(); ++id) all += protocol::size_of(first.carrier(id));
-  return std::max(kForOneCore, kCoresOfASite * all / first.all_cores());
-}
-
 Deployment read_deployment(const std::filesystem::path& folder) {
   return read_deployment_file(folder / kDeploymentFile);
 }
@@ -69,11 +55,6 @@ std::string deployment_yaml(const Deployment& deployment) {
   // Stored configurations are compared as text, and those of 0.7.1 lack these keys.
   std::erase(entries, form::Entries::value_type("pool.ack_after", "memory"));
   std::erase(entries, form::Entries::value_type("pool.shared_storage", "false"));
-  std::erase(entries, form::Entries::value_type("pool.offices", "none"));
-  std::erase(entries, form::Entries::value_type("carrier.special_slot", "none"));
-  std::erase(entries, form::Entries::value_type("carrier.offset_to_carrier", "0"));
-  std::erase(entries, form::Entries::value_type("pool.largest_group", "site"));
-  std::erase(entries, form::Entries::value_type("fronthaul.buffer_kb", "1024"));
   return form::to_yaml(entries);
 }
 

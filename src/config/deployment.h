@@ -13,18 +13,10 @@ inline constexpr const char* kDeploymentFile = "pool.yaml";
 enum class Transport : std::uint8_t { kUdp, kDpdk };
 
 struct Deployment {
-  static constexpr int kWholeSites = -1;
-  static constexpr int kAutoGroups = 0;
-
   protocol::Settings settings;
   Inventory inventory;
   Nanos duration = kNever;  ///< of new traffic; a service has no end
   int shards = 0;  ///< as written, where 0 leaves `settings.shards` to follow the cores and the sites
-  /// As protocol::size_of counts. In groups, a simulated site of nine carriers went from 45% refused to none,
-  /// for 4 to 31% more core time. It is off since a pool.yaml from before there were groups must keep its
-  /// sites whole, as its running nodes have them. Set it to `auto`, with a stop, if a site has more than
-  /// four layers of 100 MHz and is refused while cores idle (journal/groups-of-carriers.md).
-  double largest_group = kWholeSites;
   /// With DPDK a carrier-slot costs the servers about 0.6 of what it does with UDP. It is off since it needs
   /// its own build and a card to itself. Turn it on where cores are short (journal/transports.md and
   /// udp-trains.md).
@@ -33,15 +25,13 @@ struct Deployment {
   int priority = 0;                 ///< the tag's PCP under DPDK, and the DSCP under UDP
   std::int64_t history_bytes = -1;  ///< -1 means auto
 
-  /// `largest_group`, with the words worked out for the pool as it was founded.
-  double most_of_a_group() const;
   /// As the inventory has it, or else `site-N`.
   std::string site_name(int site) const {
     return inventory.sites.empty() ? NodeId::site(site).name() : inventory.sites.at(site).name;
   }
   /// The sheet's name for it, or else its number within its site.
   std::string cell_name(CarrierId carrier) const {
-    const std::size_t index = settings.cell_of(carrier);
+    const std::size_t index = carrier % settings.carriers_per_site;
     const std::string name =
         inventory.sites.empty()
             ? ""

@@ -19,6 +19,5 @@ void check_downlink_lead(const protocol::Settings& s, const Values& values);
 std::string why_too_far(protocol::Settings settings, Nanos fibre_delay);
 /// Empty if the pool can tell the carrier's uplink layers apart.
 std::string why_too_many_layers(const protocol::Carrier& carrier);
-std::string why_too_many_antennas(const protocol::Settings& settings, const protocol::Carrier& carrier);
 
 }  // namespace ranpool::config

@@ -2,8 +2,6 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "config/tdd.h"
-
 namespace ranpool::config::form {
 
 void OneOf::read(const Value& value, int& field) const {
@@ -72,21 +70,13 @@ std::string CellsReading::write(const Inventory& field) {
 }
 
 void TddPattern::read(const Value& value, std::string& field) {
-  const std::optional<std::string> letters = pattern_in(value.text());
-  if (!letters) value.fail(fmt::format("expected {}; not {}", kAPattern, text::quote(value.text())));
-  field = *letters;
-}
-
-void SpecialSlot::read(const Value& value, protocol::SpecialSlot& field) {
-  const std::optional<protocol::SpecialSlot> special = special_slot_in(value.text());
-  if (!special)
-    value.fail(fmt::format("expected {}, or none; not {}", kASpecialSlot, text::quote(value.text())));
-  field = *special;
-}
-
-// In quotes, since YAML 1.1 has numbers to the base 60.
-std::string SpecialSlot::write(protocol::SpecialSlot field) {
-  return field.is_stated() ? '"' + text_of(field) + '"' : text_of(field);
+  constexpr std::size_t kLongest = 80;
+  field = value.text();
+  for (char& c : field) c = static_cast<char>(std::toupper(static_cast<unsigned char>(c)));
+  if (field.empty() || field.size() > kLongest || field.find_first_not_of("DSU") != std::string::npos) {
+    value.fail(fmt::format("expected 1 to {} of the letters D, S and U, as in DDDSU; not {}", kLongest,
+                           text::quote(field)));
+  }
 }
 
 std::string to_yaml(const Entries& entries) {

@@ -95,7 +95,7 @@ struct Or {
 
   template <typename T>
   T meant() const {
-    if constexpr (std::is_arithmetic_v<T>) return static_cast<T>(meaning);
+    if constexpr (std::is_integral_v<T>) return static_cast<T>(meaning);
     return T{};
   }
   template <typename T>
@@ -146,11 +146,6 @@ struct CellsReading {
 struct TddPattern {
   static void read(const Value& value, std::string& field);
   static std::string write(const std::string& field) { return field; }
-};
-
-struct SpecialSlot {
-  static void read(const Value& value, protocol::SpecialSlot& field);
-  static std::string write(protocol::SpecialSlot field);
 };
 
 /// Goes with a table of keys: a function that calls its argument with each key's name, field and form.

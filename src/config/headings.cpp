@@ -39,9 +39,6 @@ constexpr ByColumn<Names> kNames = {{{
     {"dl downlink pdsch + layers layer rank", "max maximum mimo n no number of count"},
     {"block + check", ""},
     {"busy busiest peak + hour", "of day h"},
-    {"tdd + pattern", "ul dl slot"},
-    {"special + slot subframe", "tdd pattern format symbols"},
-    {"offset + carrier", "to prb prbs"},
 }}};
 
 struct Unit {

@@ -6,8 +6,6 @@
 
 #include "config/deployment.h"
 #include "config/forms.h"
-#include "config/shape.h"
-#include "config/tdd.h"
 
 namespace ranpool::config {
 namespace {
@@ -22,32 +20,17 @@ std::string in_quotes(const std::string& name) {
 
 std::string Inventory::csv() const {
   const bool has_names = !sites.empty() && !sites.front().carriers.front().name.empty();
-  // The rarer columns only where they say something, since stored configurations are compared as text.
-  const auto needs = [this](Column column, auto has_it) {
-    return (column != Column::kPattern && !reading.headings[column].empty()) ||
-           std::ranges::any_of(sites,
-                               [&](const Site& site) { return std::ranges::any_of(site.carriers, has_it); });
-  };
-  const bool has_patterns =
-      needs(Column::kPattern, [](const Carrier& its) { return !its.own_pattern.empty(); });
-  const bool has_special =
-      needs(Column::kSpecialSlot, [](const Carrier& its) { return its.special_slot.is_stated(); });
-  const bool has_offsets = needs(Column::kOffset, &Carrier::offset_to_carrier);
-  std::string text = fmt::format("{}{}{}{}{}{}\n", kSavedHeader, busy_hours() > 0 ? ",busy_hour" : "",
-                                 has_patterns ? ",tdd_pattern" : "", has_special ? ",special_slot" : "",
-                                 has_offsets ? ",offset_to_carrier" : "", has_names ? ",cell" : "");
+  std::string text =
+      fmt::format("{}{}{}\n", kSavedHeader, busy_hours() > 0 ? ",busy_hour" : "", has_names ? ",cell" : "");
   for (const Site& site : sites) {
     for (const Carrier& carrier : site.carriers) {
       text += fmt::format(
-          "{},{},{},{},{},{},{},{},{},{}", in_quotes(site.name), carrier.prbs, carrier.antennas,
+          "{},{},{},{},{},{},{},{},{},{}{}{}\n", in_quotes(site.name), carrier.prbs, carrier.antennas,
           static_cast<double>(site.fibre_delay) / form::kKilometres, fmt::join(carrier.utilisation, ","),
           carrier.scs_khz, kDuplexWords.at(static_cast<std::size_t>(carrier.duplex)), carrier.ul_layers,
-          carrier.dl_layers, kBlockCheckWords.at(static_cast<std::size_t>(carrier.block_check)));
-      if (carrier.busy_hour) text += fmt::format(",{}", *carrier.busy_hour);
-      if (has_patterns) text += fmt::format(",{}", carrier.own_pattern);
-      if (has_special) text += "," + text_of(carrier.special_slot);
-      if (has_offsets) text += fmt::format(",{}", carrier.offset_to_carrier);
-      text += (has_names ? "," + in_quotes(carrier.name) : "") + '\n';
+          carrier.dl_layers, kBlockCheckWords.at(static_cast<std::size_t>(carrier.block_check)),
+          carrier.busy_hour ? fmt::format(",{}", *carrier.busy_hour) : "",
+          has_names ? "," + in_quotes(carrier.name) : "");
     }
   }
   return text;
@@ -79,16 +62,25 @@ void size_by_inventory(Deployment& deployment) {
   protocol::Settings& settings = deployment.settings;
   settings.sites = static_cast<int>(sites.size());
   settings.carriers_per_site = 0;
+  settings.fibre_delay = 0;
   settings.site_fibre.clear();
   for (const Inventory::Site& site : sites) {
     settings.carriers_per_site = std::max(settings.carriers_per_site, static_cast<int>(site.carriers.size()));
+    settings.fibre_delay = std::max(settings.fibre_delay, site.fibre_delay);
     settings.site_fibre.push_back(site.fibre_delay);
   }
-  std::vector<protocol::Carrier>& each = settings.each_carrier;
+  using protocol::Carrier;
+  std::vector<Carrier>& each = settings.each_carrier;
   each.assign(settings.carriers(), {});
   for (std::size_t site = 0; site < sites.size(); ++site)
     std::ranges::copy(sites[site].carriers, &each[site * settings.carriers_per_site]);
-  take_extremes(settings);
+  const auto most = [&](auto field) { return std::ranges::max(each, {}, field).*field; };
+  settings.prbs = most(&Carrier::prbs);
+  settings.phy.antennas = most(&Carrier::antennas);
+  settings.ul_layers = most(&Carrier::ul_layers);
+  settings.dl_layers = most(&Carrier::dl_layers);
+  settings.block_check = most(&Carrier::block_check);
+  settings.scs_khz = std::ranges::min(each, {}, &Carrier::scs_khz).scs_khz;
 }
 
 }  // namespace ranpool::config

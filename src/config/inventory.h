@@ -18,7 +18,7 @@ using Loads = std::array<double, 2>;
 
 /// A real network's sites and carriers, from the key `cells`. Empty where all sites are alike.
 struct Inventory {
-  /// Of `csv()`, which adds the later columns if the sheet has those.
+  /// Of `csv()`, which adds `busy_hour` and `cell` if the sheet has those.
   static constexpr std::string_view kSavedHeader =
       "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util,scs_khz,duplex,ul_layers,dl_layers,block_check";
 

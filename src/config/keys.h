@@ -2,7 +2,6 @@
 
 #include "config/deployment.h"
 #include "config/forms.h"
-#include "config/servers.h"
 #include "phy/carried.h"
 
 namespace ranpool::config {
@@ -22,14 +21,12 @@ void pool_keys(D& s, const Key& key) {
   key("cells_ignore", s.inventory, CellsGuide{});
   key("carrier.prbs", pool.prbs, Whole{4, phy::kMaxPrbs});
   key("carrier.users", pool.users_per_carrier, Whole{1, 4096});
-  key("carrier.antennas", pool.phy.antennas, OneOf{1, 2, 4, 8, 16, 32, 64});
+  key("carrier.antennas", pool.phy.antennas, OneOf{1, 2, 4});
   key("carrier.scs_khz", pool.scs_khz, OneOf{15, 30});
-  key("carrier.ul_layers", pool.ul_layers, OneOf{1, 2, 4, 8});
-  key("carrier.dl_layers", pool.dl_layers, Whole{1, 16});
+  key("carrier.ul_layers", pool.ul_layers, OneOf{1, 2, 4});
+  key("carrier.dl_layers", pool.dl_layers, Whole{1, 4});
   key("carrier.block_check", pool.block_check, Choice{"pool", "crc"});
   key("carrier.tdd", pool.tdd_pattern, Or<TddPattern>{"none", {}});
-  key("carrier.special_slot", pool.special_slot, SpecialSlot{});
-  key("carrier.offset_to_carrier", pool.offset_to_carrier, Whole{0, protocol::kMostOffsetToCarrier});
   key("radio.combining", pool.phy.combine_at_radio, Choice{"pool", "radio"});
   key("radio.hands_over", pool.by_symbol, Choice{"slots", "symbols"});
   key("radio.kept_mb", pool.kept_bytes, Number{1, 4096, 1024 * 1024});
@@ -41,10 +38,7 @@ void pool_keys(D& s, const Key& key) {
   key("pool.servers", pool.servers, Whole{1, protocol::Settings::kMaxServers});
   key("pool.cores_per_server", pool.cores_per_server, Whole{1, 512});
   key("pool.shards", s.shards, Or<Whole>{"auto", {1, protocol::Settings::kMaxShards}});
-  key("pool.largest_group", s.largest_group, Or<Or<Number>>{"site", {"auto", {0.01, 1000}}, D::kWholeSites});
   key("pool.domains", pool.domains, Or<Whole>{"hosts", {2, 2000}});
-  key("pool.offices", pool.offices, Or<Whole>{"none", {1, 2000}});
-  key("pool.each_server", pool.each_server, EachServer{});
   key("pool.uppers", pool.uppers, Or<Whole>{"auto", {1, protocol::Settings::kMaxUppers}});
   key("pool.dus", pool.dus, Flag{});
   key("pool.shared_storage", pool.shared_storage, Flag{});

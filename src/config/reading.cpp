@@ -7,9 +7,7 @@
 
 #include "base/error.h"
 #include "base/shortage.h"
-#include "config/servers.h"
 #include "config/text.h"
-#include "protocol/groups.h"
 
 namespace ranpool::config {
 namespace {
@@ -114,30 +112,9 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
 // A server has the packets of the sites that it stands by for too, and a site has one shard on both. This
 // many are enough to give each its own.
 int usual_shards(const protocol::Settings& settings) {
-  const int groups = protocol::count_groups(settings);
-  int wanted = 2 * ((groups + settings.servers - 1) / settings.servers) + 1;
-  // With one more, a large site need not use the first, which has chores, and a new band can be a group.
-  const int more = groups > settings.sites ? 1 : 0;
-  for (int site = 0; site < settings.sites; ++site)
-    wanted = std::max(wanted, settings.groups_of(site) + more);
+  const int sites_each = (settings.sites + settings.servers - 1) / settings.servers;
   return std::min(
-      {settings.all_cores() / settings.servers, wanted, groups + more, protocol::Settings::kMaxShards});
-}
-
-void divide_sites(Deployment& deployment) {
-  protocol::Settings& settings = deployment.settings;
-  const double largest = deployment.most_of_a_group();
-  const int most = deployment.shards > 0 ? deployment.shards : settings.all_cores() / settings.servers;
-  std::vector<std::uint8_t> all;
-  for (int site = 0; site < settings.sites; ++site) {
-    std::vector<protocol::Carrier> carriers(settings.carriers_per_site);
-    for (int index = 0; index < settings.carriers_per_site; ++index)
-      carriers[index] = settings.carrier(site, index);
-    std::vector<std::uint8_t> groups;
-    protocol::deal_to_groups(carriers, largest, most, groups);
-    all.insert(all.end(), groups.begin(), groups.end());
-  }
-  if (std::ranges::max(all) > 0) settings.carrier_groups = std::move(all);
+      {settings.cores_per_server, 2 * sites_each + 1, settings.sites, protocol::Settings::kMaxShards});
 }
 
 }  // namespace
@@ -188,9 +165,7 @@ void add_known(const Value& value, std::span<const std::string> names, Values& i
 void complete(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
   read_cells(values, folder, deployment, loads);
   protocol::Settings& settings = deployment.settings;
-  check_servers(settings, values);
   if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
-  divide_sites(deployment);
   settings.shards = deployment.shards > 0 ? deployment.shards : usual_shards(settings);
 }
 

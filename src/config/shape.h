@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "config/deployment.h"
 
 namespace ranpool::config {
@@ -9,7 +7,7 @@ namespace ranpool::config {
 inline constexpr std::string_view kWhileStopped =
     "That takes a stop of every node, the new pool.yaml in every folder, and `ranpool pool apply --stopped`";
 
-/// The part of a deployment that changes under load: its nodes and links, and each site's carriers.
+/// The part of a deployment that changes under load: its nodes, and each site's carriers.
 ///
 /// Nodes with different versions of it work together. So whatever gives a message or a stored block its
 /// meaning is chosen once, when a site or a cell first appears, and no number is ever taken away.
@@ -26,42 +24,23 @@ struct Shape {
     double weight = 1;
     Nanos fibre = 0;
     std::vector<Cell> cells = {};
-    std::vector<std::uint8_t> groups = {};  ///< by cell. Empty if the site is whole
-    protocol::Lots lots = {};
     bool operator==(const Site&) const = default;
   };
 
   int servers = 0;
   int uppers = 0;
   std::vector<Site> sites;
-  /// These give each site's first numbers, whichever cells and users it has. 0 is as many as the folder has.
+  /// That each site's users are numbered for, whichever cells it has. 0 is as many as the folder has.
   int carriers_per_site = 0;
-  int users_per_carrier = 0;
-  /// As in the settings.
-  int offices = 0;
-  std::vector<protocol::Settings::Server> each_server = {};
-  bool drops_domains = false;  ///< the folder's pool.domains no longer count
-  /// The cores and the rates, by key and as YAML, where they are not the folder's.
-  using Equipment = std::map<std::string, std::string>;
-  Equipment equipment = {};
   bool operator==(const Shape&) const = default;
 };
-
-/// How many the site's cell has.
-int count_users(const Shape& shape, std::size_t site, int cell);
 
 /// A sheet does not tell names apart by their case, and need not have any.
 bool are_other_names(const std::string& one, const std::string& other);
 
-/// Sets what the settings say of all carriers and sites from `each_carrier` and `site_fibre`.
-void take_extremes(protocol::Settings& settings);
-
 Shape shape_of(const Deployment& deployment);
 /// Whether they differ in no more than the servers and the placement.
 bool have_same_ends(const Shape& one, const Shape& other);
-/// A line for each key of Shape::equipment that changes, and for each fibre.
-std::vector<std::string> equipment_changes(const Shape& last, const Shape& next,
-                                           const protocol::Settings& founding);
 
 /// What follows `last` if the operator asks for `wanted`, in a pool whose folders have `founding`. Throws
 /// InputError with the cause if running nodes cannot serve that.

@@ -23,10 +23,7 @@ enum class Column : std::uint8_t {
   kUplinkLayers,
   kDownlinkLayers,
   kBlockCheck,
-  kBusyHour,
-  kPattern,
-  kSpecialSlot,
-  kOffset
+  kBusyHour
 };
 
 struct ColumnFacts {
@@ -35,7 +32,7 @@ struct ColumnFacts {
   std::string_view key;  ///< the scenario's, whose value stands in; empty if none can
 };
 
-inline constexpr std::array<ColumnFacts, 19> kColumns = {{
+inline constexpr std::array<ColumnFacts, 16> kColumns = {{
     {Column::kSite, "site", ""},
     {Column::kSiteId, "site_id", ""},
     {Column::kCell, "cell", ""},
@@ -52,9 +49,6 @@ inline constexpr std::array<ColumnFacts, 19> kColumns = {{
     {Column::kDownlinkLayers, "dl_layers", "carrier.dl_layers"},
     {Column::kBlockCheck, "block_check", "carrier.block_check"},
     {Column::kBusyHour, "busy_hour", ""},
-    {Column::kPattern, "tdd_pattern", "carrier.tdd"},
-    {Column::kSpecialSlot, "special_slot", "carrier.special_slot"},
-    {Column::kOffset, "offset_to_carrier", "carrier.offset_to_carrier"},
 }};
 
 /// The values of a column that has one of two words, in the order of its enum.

@@ -13,7 +13,6 @@ struct Measurements {
   double latest_result = 0;      ///< of a block that it granted, as a share of the window
   Nanos readers = 0;             ///< as `overhead`: what other cores have spent on reading its queue
   bool may_be_slower = false;    ///< than the tables say, unlike a simulated host
-  bool lacks_partner = false;    ///< one of the host's standbys is down: see PromisedWork::set_bereft
 };
 
 /// Learns how much of the cost tables' work the host's cores, and one shard's core, do in a nanosecond.
@@ -22,8 +21,6 @@ class Meter {
   /// `period` is as in CloseCalls.
   Meter(Books& books, int cores, double usual_scale, Slot period = 1)
       : books_(books), cores_(cores), scale_(usual_scale), close_calls_(period), unbooked_(books.unbooked) {}
-
-  void set_period(Slot period) { close_calls_ = CloseCalls(period); }
 
   /// Once a slot, with what was booked for the last: for the shard's core, for its readers, and in all.
   void tick(Nanos now, const Measurements& measured, Nanos packets, Nanos reading, Nanos all);

@@ -159,7 +159,7 @@ live::DpdkOptions Attachment::dpdk_options() const {
   return {.arguments = options_->dpdk,
           .ethernet = {.mtu = static_cast<std::size_t>(deployment_->settings.mtu)},
           .queues = static_cast<int>(sockets_.size()),
-          .threads = is_server ? deployment_->settings.cores_of(options_->node) : 1,
+          .threads = is_server ? deployment_->settings.cores_per_server : 1,
           .prefault = options_->polls,
           .nap = nap()};
 }

@@ -29,12 +29,9 @@ std::vector<ops::WatchedCarrier> carriers_of(const config::Deployment& deploymen
   std::vector<ops::WatchedCarrier> carriers;
   const bool is_site = node.kind() == NodeKind::kSite;
   if (!is_site && node.kind() != NodeKind::kUpper) return carriers;
-  const auto counters = memory.carrier_counters(settings, node);
-  std::vector<CarrierId> ids;
-  for (int site = is_site ? node.index() : 0; site < (is_site ? node.index() + 1 : settings.sites); ++site) {
-    for (int cell = 0; cell < settings.cells_of(site); ++cell) ids.push_back(settings.carrier_id(site, cell));
-  }
-  for (const CarrierId id : ids) {
+  const auto counters = memory.carrier_counters(node);
+  const CarrierId end = (is_site ? node.index() + 1 : settings.sites) * settings.carriers_per_site;
+  for (CarrierId id = is_site ? end - settings.carriers_per_site : 0; id < end; ++id) {
     const protocol::Carrier its = settings.carrier(id);
     if (its.prbs == 0) continue;
     const auto prbs = [&](Direction way) {
@@ -210,9 +207,6 @@ void Attendant::tell_of_start() {
                   process.memory.ring(process.nodes.front()).life(), process.sockets.front().address().text(),
                   static_cast<double>(process.memory.air_time(process.nodes.front(), timebase_)) / 1e9,
                   ops::version(), protocol::fingerprint_of(process.deployment.settings)));
-  if (const NodeId self = process.nodes.front(); self.kind() == NodeKind::kServer)
-    monitor_.log(spdlog::level::info,
-                 fmt::format("{} has {} cores", self.name(), process.deployment.settings.cores_of(self)));
   if (!process.state.note.empty())
     monitor_.log(process.state.saved ? spdlog::level::warn : spdlog::level::err, process.state.note);
   for (const auto& [node, name] : process.book.unresolved) {

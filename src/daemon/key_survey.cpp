@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "base/parallel.h"
+#include <atomic>
+#include <thread>
+
 #include "daemon/joined.h"
 #include "membership/http_client.h"
 #include "ops/key_report.h"
@@ -10,7 +12,7 @@
 namespace ranpool::daemon {
 namespace {
 
-constexpr int kAskedAtOnce = 32;
+constexpr std::size_t kAskedAtOnce = 32;
 constexpr membership::Millis kPatience(5000);
 
 struct Process {
@@ -21,11 +23,26 @@ struct Process {
   node::Key nonce = node::random_key();
 };
 
-void ask(Process& process) try {
-  const std::string page = fmt::format("{}?{}", ops::kKeysPage, node::to_hex(process.nonce));
-  process.claims = ops::read_key_claims(membership::get_page(process.address, page, kPatience).body);
-} catch (const std::runtime_error& error) {
-  process.silence = fmt::format("does not answer: {}", error.what());
+void ask(Process& process) {
+  const membership::EtcdConfig plain;
+  try {
+    const std::string url =
+        fmt::format("http://{}{}?{}", process.address.text(), ops::kKeysPage, node::to_hex(process.nonce));
+    process.claims =
+        ops::read_key_claims(membership::HttpClient(plain).post({url, "", "", kPatience}, {}).body);
+  } catch (const std::runtime_error& error) {
+    process.silence = fmt::format("does not answer: {}", error.what());
+  }
+}
+
+void ask_all(std::vector<Process>& processes) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> threads(std::min(processes.size(), kAskedAtOnce));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next++; index < processes.size(); index = next++) ask(processes[index]);
+    });
+  }
 }
 
 /// Empty if it has the keys, and would have them after a restart.
@@ -83,7 +100,7 @@ std::map<NodeId, KeyLack> nodes_without_keys(const ops::KeyFile& master, const s
     if (processes.empty() || processes.back().address != address) processes.push_back({address, {}});
     processes.back().nodes.push_back(node);
   }
-  parallel_for(processes.size(), kAskedAtOnce, [&](std::size_t index, int) { ask(processes[index]); });
+  ask_all(processes);
 
   const bool knows_map = pool_map && !is_behind(*pool_map, processes, settings);
   std::map<NodeId, KeyLack> behind;

@@ -50,7 +50,7 @@ MemoryAge::MemoryAge(std::uint64_t state, NodeId site)
 }
 
 MemoryAge::~MemoryAge() {
-  if (static_cast<std::uint32_t>(word()) == 0) shm_unlink(name_.c_str());
+  if (word() == 0) shm_unlink(name_.c_str());
 }
 
 }  // namespace ranpool::daemon

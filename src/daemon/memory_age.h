@@ -14,7 +14,7 @@ class MemoryAge {
  public:
   /// `state` is node::Host::memory_id. Throws std::system_error.
   MemoryAge(std::uint64_t state, NodeId site);
-  /// It is removed if it has no age, as after a seal.
+  /// It is removed if it is 0, as after a seal.
   ~MemoryAge();
   MemoryAge(const MemoryAge&) = delete;
   MemoryAge& operator=(const MemoryAge&) = delete;

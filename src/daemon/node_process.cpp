@@ -88,7 +88,7 @@ NodeProcess::NodeProcess(const Role& role)
 }
 
 std::size_t NodeProcess::threads() const {
-  return options_.node.kind() == NodeKind::kServer ? deployment_.settings.cores_of(options_.node)
+  return options_.node.kind() == NodeKind::kServer ? deployment_.settings.cores_per_server
                                                    : attachment_->sockets().size();
 }
 
@@ -157,7 +157,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().memory = id_of(state_.file);
     all.back().memory_age = age_of(node);
     all.back().news = &news_;
-    all.back().carriers = memory_.carrier_counters(deployment_.settings, node);
+    all.back().carriers = memory_.carrier_counters(node);
     all.back().clock = &memory_.control(node).clock;
     if (!options_.supervised && WithdrawalKeeper::is_for(node, deployment_.settings))
       all.back().revocations = &keys_;
@@ -174,8 +174,8 @@ bool NodeProcess::run() {
   phy::waterfall(phy::make_pusch({}, 0, 0, {.rb_size = 1}));
   const live::Environment process = environment();
   const protocol::Timing timing(deployment_.settings);
-  const live::ServerCores cores{deployment_.settings.cores_of(options_.node),
-                                [this] { return role_.make_phy(); }, timing.last_result - timing.samples_due};
+  const live::ServerCores cores{deployment_.settings.cores_per_server, [this] { return role_.make_phy(); },
+                                timing.last_result - timing.samples_due};
   make_and_run([&] {
     return options_.node.kind() == NodeKind::kServer
                ? make_runtime<live::ServerRuntime>(process, setups().front(), cores)

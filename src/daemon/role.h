@@ -24,8 +24,6 @@ class Role {
   virtual std::size_t released_surviving_bytes(NodeId node) const { return surviving_bytes(node); }
   /// Whether the node can go on from this memory of another size. It is kept whole, and grows as above.
   virtual bool describes_itself(NodeId /*node*/, Bytes /*surviving*/) const { return false; }
-  /// The same memory for a node that has gained places, or nothing if it has not.
-  virtual std::vector<std::uint8_t> grown(NodeId /*node*/, Bytes /*surviving*/) const { return {}; }
   /// Further parts of the state.
   virtual std::vector<Need> other_needs() const { return {}; }
 

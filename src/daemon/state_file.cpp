@@ -55,9 +55,9 @@ struct Found {
   bool released = false;        ///< of use once it has been upgraded
 };
 
-/// Whether any of these sites has had an ACK, or upper nodes a block. No other has a copy or a cursor.
-bool has_served(const PartTable& table, const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) {
+/// Whether any site in it has had an ACK, or any upper node a block. No other has a copy or a cursor.
+bool has_served(const PartTable& table) {
+  for (const NodeId node : table.nodes_with(Part::kCounters)) {
     const std::vector<std::uint8_t> names = table.read(node, Part::kCounterNames);
     const std::vector<std::uint8_t> values = table.read(node, Part::kCounters);
     std::istringstream words(std::string(names.begin(), names.end()));
@@ -72,8 +72,7 @@ bool has_served(const PartTable& table, const std::vector<NodeId>& nodes) {
 }
 
 bool may_be_replaced(const live::Descriptor& file) {
-  const PartTable table(file);
-  return !has_served(table, table.nodes_with(Part::kCounters)) && !is_open_elsewhere(file);
+  return !has_served(PartTable(file)) && !is_open_elsewhere(file);
 }
 
 /// The surviving memory that is there was laid out for another configuration.
@@ -84,12 +83,11 @@ bool has_other_size(const PartTable& table, const Role& role, const Need& need) 
          !role.describes_itself(need.node, table.read(need.node, need.part));
 }
 
-/// The first whose node cannot go on from what is there, and would lose something by starting afresh.
+/// The first whose node cannot go on from what is there.
 const Need* find_misfit(const PartTable& table, const Role& role, std::span<const Need> needs) {
   // An upper node's follows the pool's size, up or down, and what counts of it is with its application.
   const auto found = std::ranges::find_if(needs, [&](const Need& need) {
-    return has_other_size(table, role, need) && need.node.kind() != NodeKind::kUpper &&
-           has_served(table, {need.node});
+    return has_other_size(table, role, need) && need.node.kind() != NodeKind::kUpper;
   });
   return found == needs.end() ? nullptr : &*found;
 }
@@ -116,11 +114,7 @@ Found look_at(const fs::path& path, live::WallNanos epoch, const Role& role, std
   if (theirs.format != ours.format)
     throw InputError(path.string() +
                      " is of a later release: run that, or remove the file, which is as a reboot");
-  const PartTable table(file);
-  const auto is_misfit = [&](const Need& need) {
-    return need.node.kind() != NodeKind::kUpper && has_other_size(table, role, need);
-  };
-  if (std::ranges::any_of(needs, is_misfit) && may_be_replaced(file))
+  if (find_misfit(PartTable(file), role, needs) != nullptr && may_be_replaced(file))
     return {.stale = "a start with other sizes"};
   return {.usable = true};
 }
@@ -160,25 +154,12 @@ bool can_be_written(const live::Descriptor& file, PartTable::Extent extent) {
   return madvise(pages.data(), pages.size(), MADV_POPULATE_WRITE) == 0;
 }
 
-// The part changes in one step, so a crash leaves the old one or the new.
-void grow(const live::Descriptor& file, PartTable& table, const Role& role, const Need& need) {
-  const auto old = table.find(need.node, need.part);
-  if (!old || need.node.kind() != NodeKind::kSite ||
-      role.deployment.settings.numbering().lots_of(need.node.index()).empty())
-    return;
-  const std::vector<std::uint8_t> grown = role.grown(need.node, table.read(need.node, need.part));
-  if (grown.empty()) return;
-  table.add(need.node, need.part, std::max(need.size, grown.size()), grown);
-  change_room(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, *old);
-}
-
 void take_room(const live::Descriptor& file, const Role& role, std::span<const Need> needs,
                const fs::path& path) {
   PartTable table(file);
   refuse_other_sizes(table, role, needs, path);
   for (const Need& need : needs) {
     if (has_other_size(table, role, need)) table.add(need.node, need.part, need.size);
-    if (need.part == Part::kSurviving) grow(file, table, role, need);
     const bool is_new = !table.find(need.node, need.part);
     const PartTable::Extent extent = provide(table, need);
     if (change_room(file, 0, extent) == 0) continue;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <variant>
-
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -32,9 +30,8 @@ struct Attempt {
 
   int layers() const { return 1 + more_layers; }
   bool held_back = false;      ///< it had waited for the site's credit, which counts as one refusal
-  Nanos stretch = 0;           ///< as in site::Outcome. Releases before 0.7.1 have 0
+  Nanos stretch = 0;           ///< as in ru::Outcome. Releases before 0.7.1 have 0
   bool is_unanswered = false;  ///< its site refused it, since no server had answered by the slot's end
-  bool double_symbol = false;  ///< as in phy::ShortPusch
 };
 
 /// Server: it has the block in memory, and keeps it until the upper layers confirm it.
@@ -180,9 +177,6 @@ struct Submit {
   /// It is not the slot's first block. That goes without saying for one that starts above the last.
   bool follows = false;
   bool is_15_khz = false;  ///< the carrier's spacing may have been changed since
-  /// These two are as in phy::ShortPdsch.
-  std::uint8_t first_layer = 0;
-  bool double_symbol = false;
 };
 
 /// Site: a downlink slot went on the air.
@@ -207,13 +201,6 @@ struct Served {
   bool begins = false;
 };
 
-/// Server: the pool sends this slot's downlink in another window than the plain one, from the slot's start.
-struct Paced {
-  Slot slot = 0;
-  Nanos start = 0;
-  Nanos length = 0;
-};
-
 /// Any node's runtime: it ran over 250 us behind its schedule during this time.
 struct Late {
   static constexpr int kSitesEach = 64;
@@ -231,19 +218,28 @@ struct Late {
 class Recorder {
  public:
   virtual ~Recorder() = default;
-  void record(const auto& event) { take(&event); }
+  virtual void record(const Attempt& event) = 0;
+  virtual void record(const Hold& event) = 0;
+  virtual void record(const Acknowledge& event) = 0;
+  virtual void record(const Report& event) = 0;
+  virtual void record(const Takeover& event) = 0;
+  virtual void record(const Combine& event) = 0;
+  virtual void record(const Deliver& event) = 0;
+  virtual void record(const Recovered& event) = 0;
+  virtual void record(const Noted& event) = 0;
+  virtual void record(const Gap& event) = 0;
+  virtual void record(const Rewind& event) = 0;
+  virtual void record(const Forgot& event) = 0;
+  virtual void record(const Ending& event) = 0;
+  virtual void record(const Submit& event) = 0;
+  virtual void record(const Asked& event) = 0;
+  virtual void record(const Served& event) = 0;
+  virtual void record(const Air& event) = 0;
+  virtual void record(const Late& event) = 0;
 
   /// Events recorded by all of this node's lives. A crash leaves an event either whole and counted or
   /// absent, so state that survives the crash can tell whether its last event was recorded.
   virtual std::uint64_t count() const = 0;
-
- protected:
-  template <typename... Events>
-  using OneOf = std::variant<const Events*...>;
-  using AnyEvent = OneOf<Attempt, Hold, Acknowledge, Report, Takeover, Combine, Deliver, Recovered, Noted,
-                         Gap, Rewind, Forgot, Ending, Submit, Asked, Served, Air, Paced, Late>;
-
-  virtual void take(AnyEvent any) = 0;
 };
 
 }  // namespace ranpool::history

@@ -54,7 +54,7 @@ struct LostPacket {
 /// A record's kind is its place here.
 using Kinds =
     std::tuple<StoredAttempt, Hold, Takeover, Combine, Deliver, Submit, Air, Late, Start, Ending, Gap, Rewind,
-               Forgot, Acknowledge, Report, PlaysLoss, LostPacket, Asked, Recovered, Noted, Served, Paced>;
+               Forgot, Acknowledge, Report, PlaysLoss, LostPacket, Asked, Recovered, Noted, Served>;
 
 inline constexpr std::size_t kRecordPrefixBytes = 2;
 inline constexpr std::size_t kMaxRecordBytes = 128;
@@ -66,7 +66,7 @@ void fields(auto& io, StoredAttempt& e) {
              e.first_try, e.clock_offset);
   io.word(e.digest);
   for (Nanos* time : {&e.t, &e.samples_sent, &e.created}) io.time_near(e.slot, *time);
-  io.last_numbers(e.gives_up, e.more_layers, e.held_back, e.stretch, e.is_unanswered, e.double_symbol);
+  io.last_numbers(e.gives_up, e.more_layers, e.held_back, e.stretch, e.is_unanswered);
 }
 void fields(auto& io, Hold& e) {
   io.numbers(e.user, e.seq, e.t);
@@ -103,7 +103,7 @@ void fields(auto& io, Ending& e) {
 void fields(auto& io, Submit& e) {
   io.numbers(e.slot, e.user, e.first_prb, e.prbs, e.mcs, e.digested);
   io.word(e.payload_seed);
-  io.last_numbers(e.layers, e.bytes, e.follows, e.is_15_khz, e.first_layer, e.double_symbol);
+  io.last_numbers(e.layers, e.bytes, e.follows, e.is_15_khz);
 }
 void fields(auto& io, Air& e) {
   io.numbers(e.slot, e.carrier);
@@ -111,7 +111,6 @@ void fields(auto& io, Air& e) {
 }
 void fields(auto& io, Asked& e) { io.numbers(e.slot); }
 void fields(auto& io, Served& e) { io.numbers(e.slot, e.site, e.begins); }
-void fields(auto& io, Paced& e) { io.numbers(e.slot, e.start, e.length); }
 void fields(auto& io, Late& e) {
   io.numbers(e.from, e.to);
   io.last_numbers(e.sites, e.first_site, e.is_uplink);

@@ -11,7 +11,24 @@ struct LostPacket;
 /// A Recorder as its runtime sees it. One thread at a time calls it.
 class StreamRecorder : public Recorder {
  public:
-  using Recorder::record;
+  void record(const Attempt& event) final;
+  void record(const Hold& event) final;
+  void record(const Acknowledge& event) final;
+  void record(const Report& event) final;
+  void record(const Takeover& event) final;
+  void record(const Combine& event) final;
+  void record(const Deliver& event) final;
+  void record(const Gap& event) final;
+  void record(const Rewind& event) final;
+  void record(const Recovered& event) final;
+  void record(const Noted& event) final;
+  void record(const Forgot& event) final;
+  void record(const Ending& event) final;
+  void record(const Submit& event) final;
+  void record(const Asked& event) final;
+  void record(const Served& event) final;
+  void record(const Air& event) final;
+  void record(const Late& event) final;
   void record(const PlaysLoss& event);
   void record(const LostPacket& event);
 
@@ -29,17 +46,9 @@ class StreamRecorder : public Recorder {
   virtual void append(Bytes record) = 0;
 
  private:
-  void take(AnyEvent any) final;
-  void store(auto event);
+  void store(const auto& event);
 
   Nanos clock_offset_ = 0;
-};
-
-/// Events are encoded as always, and then dropped.
-class NoHistory final : public StreamRecorder {
-  std::uint64_t count() const override { return 0; }
-  void set_last_act(Nanos /*time*/) override {}
-  void append(Bytes /*record*/) override {}
 };
 
 }  // namespace ranpool::history

@@ -1,6 +1,7 @@
 #include "history/syncer.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <mutex>

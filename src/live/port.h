@@ -37,24 +37,15 @@ class PortReader {
   virtual void restock() = 0;
 };
 
-/// The sending half of a port.
-class PortWriter {
- public:
-  virtual ~PortWriter() = default;
-
-  /// `datagram` is sealed, has this envelope, and stays as it is until `flush`. Those for one shard of one
-  /// receiver leave in the order given. What the network refuses is counted and lost.
-  virtual void send(const node::Envelope& envelope, Bytes datagram) = 0;
-  virtual void flush() = 0;
-};
-
 /// One socket or NIC queue: a shard's way to the network, or that of a process with one thread. One thread at
 /// a time has it. No call blocks but `wait`, and none allocates.
 ///
 /// The envelope is the address: a datagram reaches port `shard` of `to` and of `also_to`, or the only port of
 /// a process that has one. One that is longer than the MTU is split and joined below this interface.
-class Port : public PortWriter {
+class Port {
  public:
+  virtual ~Port() = default;
+
   /// A burst, which is valid until the next call.
   virtual std::span<const Received> receive() = 0;
   /// Whether the last burst left packets waiting.
@@ -63,8 +54,11 @@ class Port : public PortWriter {
   virtual bool dates_arrivals() const { return true; }
   /// Null if it can have none. This call allocates, and the port outlives the reader.
   virtual std::unique_ptr<PortReader> make_reader() { return nullptr; }
-  /// The same, for a thread that sends to sites while another has the port.
-  virtual std::unique_ptr<PortWriter> make_writer() { return nullptr; }
+
+  /// `datagram` is sealed, has this envelope, and stays as it is until `flush`. Those for one shard of one
+  /// receiver leave in the order given. What the network refuses is counted and lost.
+  virtual void send(const node::Envelope& envelope, Bytes datagram) = 0;
+  virtual void flush() = 0;
 
   /// For a thread that does not poll. Returns soon after a packet comes, and after `limit` at the latest.
   virtual void wait(WallNanos limit) = 0;

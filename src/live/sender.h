@@ -31,8 +31,6 @@ class Sender {
   /// The same, and never in a bundle.
   void add(const sockaddr_in& address, Bytes datagram);
   void flush();
-  /// For one that sends only to sites, which have one queue.
-  void keep_to_one_flow() { has_one_flow_ = true; }
 
  private:
   static constexpr int kMaxPackets = 64;
@@ -69,7 +67,7 @@ class Sender {
   void add_to_bundle(Routes::Destination destination, Bytes datagram);
   void add_pieces(const sockaddr_in& address, Bytes datagram);
   void describe(Packet& packet, msghdr& header);
-  std::uint8_t flow_of(const Packet& packet) const { return has_one_flow_ ? 0 : packet.shard; }
+  std::uint8_t flow_of(const Packet& packet) const { return host_.is_loopback() ? 0 : packet.shard; }
   void send(std::uint8_t flow, std::span<Packet* const> packets);
   void send_uncoupled(const Socket& socket, Packet& train);
   void lose(const Packet& packet, int error);
@@ -81,7 +79,6 @@ class Sender {
   const Routes* routes_;
   node::Counters* counters_;
   Control segment_size_{};
-  bool has_one_flow_ = host_.is_loopback();
   bool sends_trains_ = true;
   ParityMaker parity_;
   std::vector<Packet*> newest_bundle_;  ///< by destination

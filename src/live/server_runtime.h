@@ -87,8 +87,7 @@ class ServerRuntime {
   std::atomic<bool> has_failed_ = false;
   Timebase timebase_;
   std::vector<std::unique_ptr<phy::Phy>> phys_;
-  std::deque<node::Sealer> sealers_;                      ///< by core, for its reads and jobs
-  std::vector<std::unique_ptr<node::Courier>> couriers_;  ///< the same, if the ports have writers
+  std::deque<node::Sealer> sealers_;  ///< by core, for its reads and jobs
   alignas(64) history::PartRecorder::Whole history_;
   alignas(64) std::deque<Part> parts_;
   std::optional<node::Scheduler> scheduler_;

@@ -32,32 +32,11 @@ class UdpPort::Reader final : public PortReader {
   Burst burst_;
 };
 
-class UdpPort::Writer final : public PortWriter {
- public:
-  explicit Writer(const UdpPort& port)
-      : routes_(port.routes_), sender_(*port.socket_, *routes_, *port.counters_) {
-    sender_.keep_to_one_flow();
-  }
-
-  void send(const node::Envelope& envelope, Bytes datagram) override {
-    if (const Routes::Destination hop = routes_->first_hops(envelope).front(); hop != Routes::kNowhere)
-      sender_.add(hop, datagram);
-  }
-  void flush() override { sender_.flush(); }
-
- private:
-  const Routes* routes_;
-  Sender sender_;
-};
-
-std::unique_ptr<PortWriter> UdpPort::make_writer() { return std::make_unique<Writer>(*this); }
-
 UdpPort::UdpPort(const Socket& socket, const Routes& routes, node::Counters& counters, bool prefault,
                  const Socket* groups)
     : socket_(&socket),
       groups_(groups),
       routes_(&routes),
-      counters_(&counters),
       arena_(kArenaBytes + kReadersBytes, prefault ? kArenaBytes : 0),
       intakes_(make_intakes(Receiver::kBatch)),
       burst_(prefault),

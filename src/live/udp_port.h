@@ -18,7 +18,6 @@ class UdpPort final : public Port {
   std::span<const Received> receive() override;
   bool has_more() const override { return std::ranges::any_of(intakes_, &UdpIntake::has_more); }
   std::unique_ptr<PortReader> make_reader() override;
-  std::unique_ptr<PortWriter> make_writer() override;
   void send(const node::Envelope& envelope, Bytes datagram) override;
   void flush() override { sender_.flush(); }
   void wait(WallNanos limit) override { socket_->wait(limit, groups_); }
@@ -26,14 +25,12 @@ class UdpPort final : public Port {
 
  private:
   class Reader;
-  class Writer;
 
   std::deque<UdpIntake> make_intakes(int batch);
 
   const Socket* socket_;
   const Socket* groups_;
   const Routes* routes_;
-  node::Counters* counters_;
   Arena arena_;
   std::deque<UdpIntake> intakes_;
   Burst burst_;

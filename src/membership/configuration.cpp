@@ -4,8 +4,6 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "config/servers.h"
-#include "config/tdd.h"
 #include "config/text.h"
 #include "membership/document.h"
 
@@ -15,10 +13,7 @@ namespace {
 using config::Shape;
 using protocol::Settings;
 
-constexpr int kFormat = 3;
-/// Written unless a cell needs more, so that release 0.7.1 still reads the store.
-constexpr int kPlainFormat = 2;
-constexpr int kMostUsers = 4096;
+constexpr int kFormat = 2;
 // Below what etcd takes by default.
 constexpr std::size_t kMostBytes = 1'400'000;
 
@@ -28,7 +23,7 @@ int whole_in(const Json& value, std::int64_t least, std::int64_t most) {
   return value.get<int>();
 }
 
-/// Its id follows them from format 2 on, then perhaps its rarer members, and then its name.
+/// Its id follows them from format 2 on, and then its name.
 constexpr std::size_t kNumbersOfACell = 7;
 
 std::array<int, kNumbersOfACell> numbers_of(const protocol::Carrier& its) {
@@ -43,35 +38,17 @@ std::array<int, kNumbersOfACell> numbers_of(const protocol::Carrier& its) {
 
 Shape::Cell cell_of(const Json& list) {
   auto read = [&list, at = 0](int least, int most) mutable { return whole_in(list.at(at++), least, most); };
-  Shape::Cell cell{
-      {read(0, phy::kMaxPrbs), 15 << read(0, 1), static_cast<protocol::Duplex>(read(0, 1)), 1 << read(0, 6),
-       read(1, protocol::Carrier::kMaxUplinkLayers), read(1, protocol::Carrier::kMaxDownlinkLayers),
-       static_cast<protocol::BlockCheck>(read(0, 1)),
-       list.size() > kNumbersOfACell + 1 ? list.at(kNumbersOfACell).get<protocol::CellId>() : 0},
-      list.back().get<std::string>()};
-  if (list.size() <= kNumbersOfACell + 2) return cell;
-  const Json& rarer = list.at(kNumbersOfACell + 1);
-  const std::string letters = rarer.at("tdd_pattern").get<std::string>();
-  const auto special = config::special_slot_in(rarer.at("special_slot").get<std::string>());
-  if (!special || (!letters.empty() && config::pattern_in(letters) != letters))
-    throw InputError(rarer.dump() + " is no TDD pattern with its special slot");
-  cell.own_pattern = protocol::lasting_pattern(letters);
-  cell.special_slot = *special;
-  cell.offset_to_carrier = whole_in(rarer.at("offset_to_carrier"), 0, protocol::kMostOffsetToCarrier);
-  return cell;
+  return {{read(0, phy::kMaxPrbs), 15 << read(0, 1), static_cast<protocol::Duplex>(read(0, 1)),
+           1 << read(0, 2), read(1, 4), read(1, 4), static_cast<protocol::BlockCheck>(read(0, 1)),
+           list.size() > kNumbersOfACell + 1 ? list.at(kNumbersOfACell).get<protocol::CellId>() : 0},
+          list.back().get<std::string>()};
 }
 
 Shape shape_in(const Json& document) {
   Shape shape{whole_in(document.at("servers"), 2, Settings::kMaxServers),
               whole_in(document.at("uppers"), 1, Settings::kMaxUppers),
               {},
-              whole_in(document.value("carriers_per_site", Json(0)), 0, Settings::kMaxCarriersPerSite),
-              whole_in(document.value("users_per_carrier", Json(0)), 0, kMostUsers)};
-  shape.equipment = document.value("equipment", Shape::Equipment{});
-  shape.offices = whole_in(document.value("offices", Json(0)), 0, shape.servers);
-  shape.drops_domains = document.value("drops_domains", false);
-  config::form::EachServer::read(
-      config::Value::parse(document.value("each_server", ""), "each_server", false), shape.each_server);
+              whole_in(document.value("carriers_per_site", Json(0)), 0, Settings::kMaxCarriersPerSite)};
   whole_in(document.at("sites").size(), 1, Settings::kMaxSites);
   for (const Json& site : document.at("sites")) {
     shape.sites.push_back({site.at("name").get<std::string>(),
@@ -80,18 +57,6 @@ Shape shape_in(const Json& document) {
                            std::max(site.at("weight").get<double>(), 0.0), number(site, "fibre_ns")});
     whole_in(site.at("cells").size(), 1, Settings::kMaxCarriersPerSite);
     for (const Json& cell : site.at("cells")) shape.sites.back().cells.push_back(cell_of(cell));
-    int end = shape.carriers_per_site * shape.users_per_carrier;
-    for (const Json& lot : site.value("lots", Json::array())) {
-      whole_in(end, 1, INT32_MAX);
-      end = whole_in(lot.at(1), end + 1, std::int64_t{Settings::kMaxCarriersPerSite} * kMostUsers);
-      shape.sites.back().lots.push_back({whole_in(lot.at(0), 0, std::ssize(shape.sites.back().cells) - 1),
-                                         static_cast<std::uint32_t>(end)});
-    }
-    if (!site.contains("groups")) continue;
-    whole_in(site.at("groups").size(), 1, std::ssize(shape.sites.back().cells));
-    for (const Json& group : site.at("groups"))
-      shape.sites.back().groups.push_back(
-          static_cast<std::uint8_t>(whole_in(group, 0, Settings::kMaxCarriersPerSite - 1)));
   }
   return shape;
 }
@@ -114,29 +79,15 @@ Configuration Configuration::parse(const std::string& json, std::int64_t epoch) 
 }
 
 std::string Configuration::json() const {
-  Json document{{"format", kPlainFormat},   {"epoch_ns", epoch},           {"version", version},
+  Json document{{"format", kFormat},        {"epoch_ns", epoch},           {"version", version},
                 {"base", text_of_id(base)}, {"servers", shape.servers},    {"uppers", shape.uppers},
                 {"pool.yaml", pool_yaml},   {"network.yaml", network_yaml}};
   document["carriers_per_site"] = shape.carriers_per_site;
-  document["users_per_carrier"] = shape.users_per_carrier;
   document.update({{"applied_ns", applied_ns}, {"stops", stops}, {"changed", changed}});
-  if (!shape.equipment.empty()) document.update({{"format", kFormat}, {"equipment", shape.equipment}});
-  if (shape.offices != 0 || !shape.each_server.empty() || shape.drops_domains) {
-    document.update({{"format", kFormat},
-                     {"offices", shape.offices},
-                     {"each_server", config::form::EachServer::write(shape.each_server)},
-                     {"drops_domains", shape.drops_domains}});
-  }
   for (const Shape::Site& site : shape.sites) {
     Json cells = Json::array();
     for (const Shape::Cell& cell : site.cells) {
       cells.emplace_back(numbers_of(cell)).push_back(cell.cell_id);
-      if (!protocol::rarer_numbers_of(cell).empty()) {
-        document["format"] = kFormat;
-        cells.back().push_back({{"tdd_pattern", cell.own_pattern},
-                                {"special_slot", config::text_of(cell.special_slot)},
-                                {"offset_to_carrier", cell.offset_to_carrier}});
-      }
       cells.back().push_back(cell.name);
     }
     document["sites"].push_back({{"name", site.name},
@@ -145,11 +96,6 @@ std::string Configuration::json() const {
                                  {"weight", site.weight},
                                  {"fibre_ns", site.fibre},
                                  {"cells", cells}});
-    if (!site.groups.empty()) document["sites"].back()["groups"] = site.groups;
-    for (const protocol::Lot& lot : site.lots) {
-      document["format"] = kFormat;
-      document["sites"].back()["lots"].push_back({lot.cell, lot.end});
-    }
   }
   // Only a comment of network.yaml can be other than UTF-8.
   std::string text = document.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -197,12 +143,8 @@ std::uint64_t base_of(const Settings& founding) {
   const auto add = [&digest](std::int64_t value) { digest = mix(digest + 1, value); };
   for (const int count : {founding.servers, founding.sites, founding.uppers, founding.shards}) add(count);
   for (int site = 0; site < founding.sites; ++site) add(founding.fibre_of(site) / micros(1));
-  for (int id = 0; id < founding.carriers(); ++id) {
+  for (int id = 0; id < founding.carriers(); ++id)
     std::ranges::for_each(numbers_of(founding.carrier(id)), add);
-    std::ranges::for_each(protocol::rarer_numbers_of(founding.carrier(id)), add);
-  }
-  if (founding.offices != 0) add(founding.offices);
-  std::ranges::for_each(config::form::EachServer::write(founding.each_server), add);
   return digest;
 }
 

@@ -128,13 +128,13 @@ void Follower::read_warrants(const std::stop_token& stop) {
   if (has_read_warrants_ && asked == known.warrants_date() && expected.empty() && known.is_folder_entered())
     return;
   const TurnBook book = turn_book_of(*turn_store_, turn_store_->read(stop), *settings_);
-  node::KnownMap::Warrants warrants{{}, book.boots()};
+  node::KnownMap::Warrants warrants{{}, book.starts()};
   for (const auto& [site, turn] : book.turns) {
     if (turn.number != 0) warrants.by_site[site] = turn.warrant;
   }
   has_any_turn_ = !warrants.by_site.empty();
   const auto own = book.servers.find(process_.nodes.front().id.index());
-  entered_ = own == book.servers.end() ? node::RankedBoot{} : own->second.ranked;
+  entered_ = own == book.servers.end() ? node::Start{} : own->second.start;
   known.learn_warrants(std::move(warrants));
   known.date_warrants(asked);
   has_read_warrants_ = true;
@@ -168,15 +168,15 @@ void Follower::enter_server(const std::stop_token& stop) {
     has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop);
     if (has_entered_folder_) known.set_folder_entered(true);
   }
-  const node::OwnBoot own = known.own_boot();
+  const node::OwnStart own = known.own_start();
   const bool is_awaited = own.is_awaited || !known.is_folder_entered();
-  if (own.ranked == offered_ && (own.ranked == entered_ || !is_awaited)) return;
-  keeper_.enter_boot(id, {own.ranked, is_awaited}, stop);
-  offered_ = own.ranked;
+  if (own.start == offered_ && (own.start == entered_ || !is_awaited)) return;
+  keeper_.enter_start(id, {own.start, is_awaited}, stop);
+  offered_ = own.start;
   has_read_warrants_ = false;
   read_warrants(stop);
   // A folder that has no id is new at each start.
-  if (folder == 0 && entered_ == own.ranked) known.set_folder_entered(true);
+  if (folder == 0 && entered_ == own.start) known.set_folder_entered(true);
 }
 
 std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop) {

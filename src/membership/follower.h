@@ -92,8 +92,8 @@ class Follower {
   std::vector<NodeId> followed_;  ///< its own servers and sites, or those that its upper node may speak for
   std::optional<PoolMap> obeyed_;
   std::set<NodeId> retired_;         ///< of its own
-  node::RankedBoot offered_;         ///< to the store
-  node::RankedBoot entered_;         ///< as last read
+  node::Start offered_;              ///< to the store
+  node::Start entered_;              ///< as last read
   bool has_entered_folder_ = false;  ///< in this process
   bool has_any_turn_ = false;        ///< as last read
   bool has_warned_of_stores_ = false;

@@ -89,9 +89,4 @@ HttpClient::Reply HttpClient::post(const Request& request, const std::stop_token
   return reply;
 }
 
-HttpClient::Reply get_page(live::Address node, std::string_view page, Millis limit) {
-  const EtcdConfig plain;
-  return HttpClient(plain).post({"http://" + node.text() + std::string(page), "", "", limit}, {});
-}
-
 }  // namespace ranpool::membership

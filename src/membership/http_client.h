@@ -39,7 +39,4 @@ class HttpClient {
   std::shared_ptr<void> connections_;  ///< none after a failure
 };
 
-/// Of a page that a node serves. Throws HttpClient::NoReply.
-HttpClient::Reply get_page(live::Address node, std::string_view page, Millis limit);
-
 }  // namespace ranpool::membership

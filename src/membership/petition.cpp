@@ -19,7 +19,7 @@ bool may_swap(int upper, const node::Turn& from, const node::Turn& to, Nanos now
   node::Turn shown = from;
   shown.waiting = to.waiting;
   if (from.number == 0 && to == shown) return true;
-  return to.tenure == node::StoredTenure{} && to.refused.size() == to.refused.count(upper) &&
+  return to.holder == node::Holder{} && to.refused.size() == to.refused.count(upper) &&
          keeps_or_ends(from.adoption, to.adoption) && keeps_or_ends(from.accepted, to.accepted) &&
          keeps_or_ends(from.admitted, to.admitted) && to.number >= std::max(from.number, 1U) &&
          to.value != 0 && protocol::is_count_released(to.number, now) &&

@@ -234,13 +234,11 @@ void PoolMap::join(NodeId spare, live::Address address, const live::AddressBook&
     if (its.is_loopback() != address.is_loopback())
       throw InputError(fmt::format("{} and {}, where {} is, cannot reach each other", address.text(),
                                    its.text(), other.name()));
-    // The running nodes take a new server for a failure domain of its own, unless they are told of its place.
+    // The running nodes take a new server for a failure domain of its own.
     if (spare.kind() == NodeKind::kServer && other.kind() == NodeKind::kServer && its.host == address.host &&
-        !address.is_loopback() && settings_->apart(spare, other))
+        !address.is_loopback())
       throw InputError(
-          fmt::format("a server that joins needs a host of its own, and {} is on that one. To share it, "
-                      "first give both the same host in pool.each_server",
-                      other.name()));
+          fmt::format("a server that joins needs a host of its own, and {} is on that one", other.name()));
   }
   addresses_[spare] = address;
 }

@@ -84,15 +84,15 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
       if (turn.contains("waiting_storage")) its.waiting = id_of(turn.at("waiting_storage"));
       if (turn.contains("admitted_storage")) its.admitted = id_of(turn.at("admitted_storage"));
       if (!turn.contains("term")) continue;
-      its.tenure = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
-      if (its.tenure.upper >= settings.uppers)
+      its.holder = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
+      if (its.holder.upper >= settings.uppers)
         throw InputError(
             name +
             " is with an upper node that this pool does not have. If one has just been added, try again");
     }
     for (const auto& [name, id] : document.at("folders").items()) folders[node_named(name)] = id_of(id);
-    const Json boots = document.value("starts", Json::object());
-    for (const auto& [name, its] : boots.items()) {
+    const Json starts = document.value("starts", Json::object());
+    for (const auto& [name, its] : starts.items()) {
       servers[node_named(name).index()] = {{id_of(its.at("boot")), number(its, "life")},
                                            number(its, "repaid_in")};
     }
@@ -107,9 +107,9 @@ TurnBook TurnBook::of_a_trial(int sites) {
   return book;
 }
 
-node::RankedBoots TurnBook::boots() const {
-  node::RankedBoots all;
-  for (const auto& [server, its] : servers) all[server] = its.ranked;
+node::Starts TurnBook::starts() const {
+  node::Starts all;
+  for (const auto& [server, its] : servers) all[server] = its.start;
   return all;
 }
 
@@ -117,8 +117,8 @@ void TurnBook::outrank_starts(int count, std::chrono::seconds pool_age) {
   // A life counts the seconds of the pool's age by its host's clock, and a few more for each quick restart.
   constexpr std::int64_t kLead = 86'400;
   for (int server = 0; server < count; ++server) {
-    node::RankedBoot& ranked = servers[server].ranked;
-    ranked = {.life = static_cast<Life>(std::max<std::int64_t>(ranked.life, pool_age.count()) + kLead)};
+    node::Start& start = servers[server].start;
+    start = {.life = static_cast<Life>(std::max<std::int64_t>(start.life, pool_age.count()) + kLead)};
   }
 }
 
@@ -139,15 +139,15 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
     if (turn.warrant != 0) entry["warrant"] = turn.warrant;
     if (turn.waiting != 0) entry["waiting_storage"] = text_of_id(turn.waiting);
     if (turn.admitted != 0) entry["admitted_storage"] = text_of_id(turn.admitted);
-    if (turn.tenure.number == 0) continue;
-    entry["upper"] = NodeId::upper(turn.tenure.upper).name();
-    entry["boot"] = text_of_id(turn.tenure.boot);
-    entry["term"] = turn.tenure.number;
+    if (turn.holder.term == 0) continue;
+    entry["upper"] = NodeId::upper(turn.holder.upper).name();
+    entry["boot"] = text_of_id(turn.holder.boot);
+    entry["term"] = turn.holder.term;
   }
   for (const auto& [node, id] : folders) document["folders"][node.name()] = text_of_id(id);
   for (const auto& [server, its] : servers) {
     document["starts"][NodeId::server(server).name()] = {
-        {"boot", text_of_id(its.ranked.boot)}, {"life", its.ranked.life}, {"repaid_in", its.repaid_in}};
+        {"boot", text_of_id(its.start.boot)}, {"life", its.start.life}, {"repaid_in", its.repaid_in}};
   }
   return document.dump() + '\n';
 }

@@ -14,7 +14,7 @@ namespace ranpool::membership {
 struct TurnBook {
   /// Only that server writes it, and `outrank_starts`.
   struct Server {
-    node::RankedBoot ranked;
+    node::Start start;
     Life repaid_in = 0;  ///< rises with each entry, so that a server that crashes in a loop writes seldom
     bool operator==(const Server&) const = default;
   };
@@ -30,15 +30,15 @@ struct TurnBook {
   /// The upper node that has the site, or had it last.
   int upper_of(int site, const protocol::Settings& settings) const {
     const auto turn = turns.find(site);
-    return turn != turns.end() && turn->second.tenure.number != 0 ? turn->second.tenure.upper
-                                                                  : settings.upper_of_site(site);
+    return turn != turns.end() && turn->second.holder.term != 0 ? turn->second.holder.upper
+                                                                : settings.upper_of_site(site);
   }
   /// Whether `ranpool pool adopt` for that node is about the site: it has the site, or has been refused it.
   bool concerns(int site, int upper, const protocol::Settings& settings) const {
     return upper_of(site, settings) == upper ||
            (turns.contains(site) && turns.at(site).refused.contains(upper));
   }
-  node::RankedBoots boots() const;
+  node::Starts starts() const;
   /// `ranpool pool advance`. The store may have forgotten a start, so none that runs now is a witness any
   /// more: each must take a new life. `pool_age` is in wall time.
   void outrank_starts(int count, std::chrono::seconds pool_age);

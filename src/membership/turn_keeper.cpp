@@ -13,7 +13,7 @@ void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, co
   for (int tries = 0; tries < kTries; ++tries) {
     const std::uint64_t asked = turns.asked();
     read(stop);
-    turns.set_stored(book_.turns, asked, book_.boots());
+    turns.set_stored(book_.turns, asked, book_.starts());
     const node::Turns::Wishes wishes = turns.wishes();
     TurnBook book = book_;
     for (const auto& [site, swap] : wishes.swaps) {
@@ -24,7 +24,7 @@ void TurnKeeper::serve(node::Turns& turns, const std::optional<PoolMap>& map, co
     const std::optional<PoolMap> after = map ? replace_folders(folders, *map, book, stop) : std::nullopt;
     used_.note(book_, book);
     if (!write(std::move(book), stop)) continue;
-    turns.set_stored(book_.turns, asked, book_.boots());
+    turns.set_stored(book_.turns, asked, book_.starts());
     if (after) note_entered(folders, *after);
     if (after || !map) return;
   }
@@ -34,7 +34,7 @@ Petition TurnKeeper::petition_for(node::Turns& turns, const std::optional<PoolMa
                                   const std::stop_token& stop) {
   const std::uint64_t asked = turns.asked();
   read(stop);
-  turns.set_stored(book_.turns, asked, book_.boots());
+  turns.set_stored(book_.turns, asked, book_.starts());
   const node::Turns::Wishes wishes = turns.wishes();
   Petition petition;
   TurnBook book = book_;
@@ -88,17 +88,17 @@ bool TurnKeeper::enter(const Folders& folders, const PoolMap& map, const std::st
   return true;
 }
 
-void TurnKeeper::enter_boot(NodeId server, const node::OwnBoot& own, const std::stop_token& stop) {
-  const Life life = own.ranked.life;
+void TurnKeeper::enter_start(NodeId server, const node::OwnStart& own, const std::stop_token& stop) {
+  const Life life = own.start.life;
   for (int tries = 0; tries < kTries; ++tries) {
     read(stop);
     TurnBook book = book_;
     TurnBook::Server& its = book.servers[server.index()];
-    if (its.ranked.outranks(own.ranked)) return;
-    if (its.ranked == own.ranked ||
+    if (its.start.outranks(own.start)) return;
+    if (its.start == own.start ||
         (!own.is_awaited && its.repaid_in > life + kBurstOfEntries * kLivesPerEntry))
       return;
-    its.ranked = own.ranked;
+    its.start = own.start;
     its.repaid_in = std::clamp(its.repaid_in, life, life + kBurstOfEntries * kLivesPerEntry) + kLivesPerEntry;
     if (write(std::move(book), stop)) return;
   }

@@ -30,7 +30,7 @@ class TurnKeeper {
   /// Gives these folders their places. False if another writer came first.
   bool enter(const Folders& folders, const PoolMap& map, const std::stop_token& stop);
   /// Records a server's start, unless a later one is there, or it has had too many and can do without.
-  void enter_boot(NodeId server, const node::OwnBoot& own, const std::stop_token& stop);
+  void enter_start(NodeId server, const node::OwnStart& own, const std::stop_token& stop);
   /// Whether the store has ever had the folder, as far as this one or an earlier process of it knows.
   bool has_entered(NodeId node, node::FolderId folder) const { return known_.has(node, folder); }
   /// Whether it lacks retired folders, which `enter` gives it again.

@@ -28,12 +28,10 @@ class AwaitedSite {
 
   /// Once a slot, with the first such site.
   void tick(std::optional<int> site, bool is_draining) {
-    // A site that stalls is not awaited meanwhile, and yet the wait is the same.
-    idle_ = site ? 0 : idle_ + 1;
-    if (std::exchange(was_draining_, is_draining) != is_draining || idle_ > kUntilLogged) waited_ = 0;
-    if (site || waited_ == 0 || host_.counters().get(Counter::draining) == 0)
-      host_.counters().set(Counter::awaited_site, site.value_or(-1) + 1);
-    if (site && ++waited_ % kBetweenLines == kUntilLogged)
+    host_.counters().set(Counter::awaited_site, site.value_or(-1) + 1);
+    const bool is_same_wait = std::exchange(was_draining_, is_draining) == is_draining;
+    waited_ = site && is_same_wait ? waited_ + 1 : 0;
+    if (site && waited_ % kBetweenLines == kUntilLogged)
       host_.log(true, fmt::format("{}: {}", self_.name(), wait_for_site(self_, *site, is_draining)));
   }
 
@@ -44,7 +42,6 @@ class AwaitedSite {
   NodeId self_;
   Host& host_;
   Slot waited_ = 0;
-  Slot idle_ = 0;
   bool was_draining_ = false;
 };
 

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <cstdint>
 #include <optional>
-#include <utility>
 
 namespace ranpool::node {
 
@@ -30,20 +29,11 @@ class CarrierCounters {
     kDownlinkPrbs,
     kDownlinkBytes,
     kCell,  ///< at its site, and no count: the carrier's cell when its last change was over
-    kPair,  ///< likewise: see `pair`
   };
 
   std::int64_t get(Count count) const { return values_[count].load(std::memory_order_relaxed); }
   void set(Count count, std::int64_t value) { values_[count].store(value, std::memory_order_relaxed); }
   void add(Count count, std::int64_t amount = 1) { set(count, get(count) + amount); }
-
-  /// The numbers of its owner and its standby, once the site has chosen them.
-  std::optional<std::pair<int, int>> pair() const {
-    const std::int64_t both = get(kPair) - 1;
-    if (both < 0) return std::nullopt;
-    return std::pair(static_cast<int>(both / kServers), static_cast<int>(both % kServers));
-  }
-  void set_pair(int owner, int standby) { set(kPair, owner * kServers + standby + 1); }
 
   /// Of one block. Not a number is left out.
   void add_snr(float db) {
@@ -59,7 +49,6 @@ class CarrierCounters {
   }
 
  private:
-  static constexpr std::int64_t kServers = 1 << 16;
   static constexpr std::int64_t kSnrMemory = 256;
   static constexpr double kMicro = 1e6;
 

@@ -67,8 +67,8 @@ struct Members {
 };
 
 /// What a server tells its follower of itself.
-struct OwnBoot {
-  RankedBoot ranked;
+struct OwnStart {
+  Start start;
   bool is_awaited = false;  ///< some site cannot be served until the store has it
 };
 
@@ -129,7 +129,7 @@ class KnownMap {
 
   struct Warrants {
     std::map<int, std::uint32_t> by_site;  ///< as protocol::Warrant, of the sites that have had a turn
-    std::optional<RankedBoots> boots;      ///< none in a pool with no store
+    std::optional<Starts> starts;          ///< none in a pool with no store
     bool operator==(const Warrants&) const = default;
   };
   /// Those of the store. A server's follower gives nothing until it has read them.
@@ -145,13 +145,13 @@ class KnownMap {
   }
 
   /// Each shard's word adds to the others'.
-  void note_own_boot(const OwnBoot& said) {
+  void note_own_start(const OwnStart& said) {
     const std::scoped_lock lock(lock_);
-    if (said.ranked.life < own_.ranked.life) return;
-    own_.is_awaited = said.is_awaited || (own_.is_awaited && own_.ranked == said.ranked);
-    own_.ranked = said.ranked;
+    if (said.start.life < own_.start.life) return;
+    own_.is_awaited = said.is_awaited || (own_.is_awaited && own_.start == said.start);
+    own_.start = said.start;
   }
-  OwnBoot own_boot() const {
+  OwnStart own_start() const {
     const std::scoped_lock lock(lock_);
     return own_;
   }
@@ -206,7 +206,7 @@ class KnownMap {
   std::map<int, Drained> drained_;
   std::map<NodeId, std::vector<FolderId>> retired_;
   std::optional<Warrants> warrants_ = Warrants{};
-  OwnBoot own_;
+  OwnStart own_;
   std::set<int> expected_turns_;
   std::function<void()> wake_ = [] {};
   std::atomic<Nanos> warrants_asked_ = kLongAgo;

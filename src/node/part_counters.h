@@ -33,13 +33,8 @@ class PartCounters {
  private:
   /// The other gauges describe the whole server, and the latest value stands.
   static bool is_sum(Counter counter) {
-    static constexpr auto kIsSum = [] {
-      std::array<bool, kCounterInfo.size()> all{};
-      std::ranges::transform(kCounterInfo, all.begin(), [](CounterInfo info) { return !info.is_gauge(); });
-      for (const Counter one : Counters::kOfOneLife) all[static_cast<std::size_t>(one)] = true;
-      return all;
-    }();
-    return kIsSum[static_cast<std::size_t>(counter)];
+    return !kCounterInfo[static_cast<std::size_t>(counter)].is_gauge() ||
+           std::ranges::count(Counters::kOfOneLife, counter) > 0;
   }
 
   Counters& total_;

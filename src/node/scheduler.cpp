@@ -10,21 +10,16 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
-// How long the other cores leave a round to the home core, if the shard is behind. Otherwise they wait for
-// the longest interval, since a round away from home makes its taker's own round late in turn.
-constexpr Nanos kShortPatience = micros(30);
+// How long the other cores leave a round to the home core. A shard's state is worth about one task's wait.
+constexpr Nanos kShardPatience = micros(30);
 constexpr Nanos kHeartbeatPatience = micros(5);
 // However many packets come, a core spends some of its time on the jobs that they bring.
 constexpr Nanos kLongestRest = micros(25);
 // Small jobs leave their core only from a long queue, or from a short one if long rounds leave it little
-// time. Large ones also do once they are nearly due. Any job costs more in another core's cache.
-constexpr Nanos kNearlyDue = micros(250);
+// time.
 constexpr Nanos kLongQueue = micros(150);
 constexpr Nanos kShortQueue = micros(12);
 constexpr Nanos kLongRound = micros(30);
-// A small server gains little by such waiting, and a takeover has no time for it (journal/large-servers.md).
-constexpr int kManyCores = 8;
-constexpr Nanos kTakeover = 8 * kSlotTime;
 // Deadlines within one slot differ by less, and a core then prefers its own jobs.
 constexpr Nanos kMuchEarlier = kSlotTime / 2;
 // Each look at another shard is a cache miss, so a core that has work looks at only a few between steps.
@@ -46,14 +41,13 @@ Scheduler::Scheduler(const Shape& shape) : shape_(shape), cores_(shape.cores) {
     parts_.emplace_back(shape.lanes, shard % homes, Host::kMaxJobs);
     cores_[shard % homes].homes.push_back(shard);
   }
-  for (Part& part : parts_) part.patience = kShortPatience;
-  if (shape.has_heartbeats) parts_.emplace_back(0, homes - 1, 0).patience = kHeartbeatPatience;
+  if (shape.has_heartbeats) parts_.emplace_back(0, homes - 1, 0);
   for (int core = 0; core < shape.cores; ++core) cores_[core].looked = core % shape.shards;
 }
 
 Nanos Scheduler::due(int part, bool at_home) const {
   const Nanos due = parts_[part].due.load(kRelaxed);
-  return at_home || due == kNever ? due : due + parts_[part].patience.load(kRelaxed);
+  return at_home || due == kNever ? due : due + (is_shard(part) ? kShardPatience : kHeartbeatPatience);
 }
 
 int Scheduler::still_since(Nanos time) const {
@@ -124,9 +118,7 @@ std::optional<Scheduler::Work> Scheduler::take_step(int core, int looks, Nanos c
     bool steals = false;
     Nanos earliest = kNever;
     const auto consider = [&](int shard, bool as_thief) {
-      const Published& its = (as_thief ? parts_[shard].offered : parts_[shard].own)[lane];
-      const Nanos deadline = its.get();
-      if (as_thief && deadline - kNearlyDue > clock && !its.is_much.load(kRelaxed)) return;
+      const Nanos deadline = (as_thief ? parts_[shard].offered : parts_[shard].own)[lane].get();
       const Nanos handicap = as_thief ? kMuchEarlier : 0;
       if (deadline != kNever && deadline + handicap < earliest)
         std::tie(best, steals, earliest) = std::tuple(shard, as_thief, deadline + handicap);
@@ -147,22 +139,17 @@ std::optional<Scheduler::Work> Scheduler::take_step(int core, int looks, Nanos c
 }
 
 // A lane's cores need not be its shard's.
-bool Scheduler::is_much(const Part& part, Nanos backlog) const {
-  return shape_.lanes > 1 || backlog > (part.has_long_rounds.load(kRelaxed) ? kShortQueue : kLongQueue);
-}
-
 TaskQueue::Sizes Scheduler::for_thieves(const Part& part) const {
-  return is_much(part, part.queue.small_backlog()) ? TaskQueue::Sizes::kAll : TaskQueue::Sizes::kLarge;
+  const Nanos most = part.has_long_rounds.load(kRelaxed) ? kShortQueue : kLongQueue;
+  return shape_.lanes > 1 || part.queue.small_backlog() > most ? TaskQueue::Sizes::kAll
+                                                               : TaskQueue::Sizes::kLarge;
 }
 
 void Scheduler::publish(Part& part) const {
   const auto set = [](Published& published, Nanos deadline) {
     if (std::abs(published.get() - deadline) > kMuchEarlier / 4) published.value.store(deadline, kRelaxed);
   };
-  const bool has_much = part.is_eager.load(kRelaxed) || is_much(part, part.queue.backlog());
   for (int lane = 0; lane < shape_.lanes; ++lane) {
-    if (std::atomic<bool>& said = part.offered[lane].is_much; said.load(kRelaxed) != has_much)
-      said.store(has_much, kRelaxed);
     set(part.own[lane], part.queue.earliest(lane));
     set(part.offered[lane], part.queue.earliest(lane, for_thieves(part)));
   }
@@ -195,19 +182,6 @@ void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_ba
                              : std::clamp(kIntervalPerLength * ended.length, kShortestInterval, longest);
   ended.poll_interval.store(is_pressed ? interval : std::max(interval, kRoundInterval), kRelaxed);
   ended.has_long_rounds.store(ended.length > kLongRound, kRelaxed);
-  if (ended.follows_news) ended.eager_until = now + kTakeover;
-  // Its home core is then in a step whenever a round is due.
-  const auto is_swamped = [&] {
-    const std::scoped_lock lock(ended.lock);
-    return ended.queue.backlog() > kSlotTime;
-  };
-  // Where one core is every shard's home, the others are its only relief.
-  const bool is_eager =
-      shape_.cores < kManyCores || shape_.one_home || now < ended.eager_until || is_swamped();
-  ended.is_eager.store(is_eager, kRelaxed);
-  // Its home may still be stalled.
-  const bool is_behind = is_eager || has_backlog || is_pressed || core != ended.home;
-  if (is_shard(part)) ended.patience.store(is_behind ? kShortPatience : longest, kRelaxed);
   const Nanos soonest = started + (is_shard(part) ? interval : kHeartbeatPatience);
   ended.due = has_backlog ? now : std::clamp(wake, soonest, kNever - kSlotTime);
   // Another core may have the round by now, so Readers::oldest would race with a new claim.

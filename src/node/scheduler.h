@@ -16,8 +16,8 @@ namespace ranpool::node {
 /// A server's *parts* are its shards and, last, its heartbeats. In a *round* one core reads a part's queue,
 /// gives it a turn and sends what it wrote. Each part has a home core, whose cache holds its state, and any
 /// other core takes a round that is overdue. Between rounds a core runs its own shards' jobs, and steals
-/// another's when it has none or theirs are more urgent, if their home would not soon get to them. With no
-/// job, it *reads* for a shard that has more datagrams than its rounds should take: see Readers.
+/// another's large ones when it has none or theirs are more urgent. With no job, it *reads* for a shard
+/// that has more datagrams than its rounds should take: see Readers.
 ///
 /// `now` is monotonic, and `clock` is the node's own time, which jobs are dated by.
 class Scheduler {
@@ -97,7 +97,6 @@ class Scheduler {
   /// What other cores poll has cache lines of its own, which are seldom written.
   struct alignas(64) Published {
     std::atomic<Nanos> value = kNever;
-    std::atomic<bool> is_much = false;  ///< of what is offered: more than the home core soon gets through
     Nanos get() const { return value.load(std::memory_order_relaxed); }
   };
   struct Part {
@@ -109,14 +108,11 @@ class Scheduler {
     std::vector<Published> own;
     std::vector<Published> offered;
     alignas(64) std::atomic<Nanos> due = kLongAgo;
-    std::atomic<Nanos> patience = 0;  ///< of other cores, from then
     std::atomic<bool> hurried = false;
     std::atomic<bool> has_news = false;
     std::atomic<Nanos> started = kLongAgo;
     std::atomic<Nanos> poll_interval = kRoundInterval;
     std::atomic<bool> has_long_rounds = false;
-    std::atomic<bool> is_eager = true;  ///< to have other cores' help
-    Nanos eager_until = kLongAgo;
     Nanos length = 0;           ///< of its recent rounds
     bool follows_news = false;  ///< its present round
     alignas(64) SpinLock lock;
@@ -135,7 +131,6 @@ class Scheduler {
   bool claim(int part, bool at_home, Nanos now);
   std::optional<Work> take_step(int core, int looks, Nanos clock);
   static void lower_due(Part& part, Nanos due);
-  bool is_much(const Part& part, Nanos backlog) const;
   TaskQueue::Sizes for_thieves(const Part& part) const;
   void publish(Part& part) const;
 

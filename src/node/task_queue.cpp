@@ -8,7 +8,6 @@ namespace {
 
 // The `next_task` of a job that left the queue with tasks still to start.
 constexpr int kAbandoned = -1;
-constexpr Nanos kLongest = millis(100);
 
 bool is_unwanted(const Job& job, Nanos now) {
   return now > job.drop_after || job.cancelled.load(std::memory_order_relaxed);
@@ -50,11 +49,9 @@ void TaskQueue::push(Job& job) {
 void TaskQueue::enqueue(Job& job, std::uint64_t order, bool prepared) {
   const bool is_small = job.by_table > 0 && job.by_table < kSmallJob;
   Heap& heap = is_small ? lanes_[job.lane].small : lanes_[job.lane].large;
-  // One whose cost is unknown may be long.
-  const auto cost = static_cast<std::int32_t>(job.by_table > 0 ? std::min(job.by_table, kLongest) : kLongest);
-  small_backlog_ += is_small ? cost : 0;
-  backlog_ += cost;
-  heap.push_back({job.deadline, order, &job, cost, is_small, prepared});
+  const auto cost = static_cast<std::int32_t>(is_small ? job.by_table : 0);
+  small_backlog_ += cost;
+  heap.push_back({job.deadline, order, &job, cost, prepared});
   std::push_heap(heap.begin(), heap.end(), std::greater{});
 }
 
@@ -81,11 +78,6 @@ std::optional<Step> TaskQueue::take(int lane, Nanos now, Sizes sizes) {
       return Step{&job, job.task_count <= 1 ? Step::Kind::kWhole : Step::Kind::kPrepare, 0, entry.order};
     }
     const int task = job.next_task++;
-    if (!entry.is_small) {
-      const std::int32_t part = entry.cost / (job.task_count - task);
-      heap.front().cost -= part;
-      backlog_ -= part;
-    }
     ++job.tasks_running;
     if (job.next_task == job.task_count) pop(heap);
     return Step{&job, Step::Kind::kTask, task, entry.order};
@@ -93,8 +85,7 @@ std::optional<Step> TaskQueue::take(int lane, Nanos now, Sizes sizes) {
 }
 
 void TaskQueue::pop(Heap& heap) {
-  small_backlog_ -= heap.front().is_small ? heap.front().cost : 0;
-  backlog_ -= heap.front().cost;
+  small_backlog_ -= heap.front().small_cost;
   std::pop_heap(heap.begin(), heap.end(), std::greater{});
   heap.pop_back();
 }

@@ -51,8 +51,6 @@ class TaskQueue {
   Nanos earliest(int lane, Sizes sizes = Sizes::kAll) const;
   /// What the small jobs that wait cost by the table.
   Nanos small_backlog() const { return small_backlog_; }
-  /// The same of all that waits.
-  Nanos backlog() const { return backlog_; }
   bool has_done() const { return !done_.empty(); }
 
  private:
@@ -60,8 +58,7 @@ class TaskQueue {
     Nanos deadline = 0;
     std::uint64_t order = 0;
     Job* job = nullptr;
-    std::int32_t cost = 0;  ///< of what is left, by the table
-    bool is_small = false;
+    std::int32_t small_cost = 0;
     bool prepared = false;
 
     bool operator>(const Entry& other) const {
@@ -86,7 +83,6 @@ class TaskQueue {
   boost::circular_buffer<Job*> done_;
   std::uint64_t next_order_ = 0;
   Nanos small_backlog_ = 0;
-  Nanos backlog_ = 0;
 };
 
 }  // namespace ranpool::node

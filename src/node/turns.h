@@ -21,25 +21,25 @@ using FolderId = std::uint64_t;
 
 /// One life of one boot of a server. It holds no block for an ACK until a ledger or the store has recorded
 /// it.
-struct RankedBoot {
+struct Start {
   Boot boot = 0;
   Life life = 0;
   /// The other must then take a higher life, so that it no longer passes for a witness.
-  bool outranks(const RankedBoot& other) const { return life >= other.life && *this != other; }
-  bool operator==(const RankedBoot&) const = default;
+  bool outranks(const Start& other) const { return life >= other.life && *this != other; }
+  bool operator==(const Start&) const = default;
 };
 /// By server, the last that has entered the store.
-using RankedBoots = std::map<int, RankedBoot>;
+using Starts = std::map<int, Start>;
 
 /// Rises each time that an upper node takes a site. It stays 0 where the application shares no storage.
-using TenureNumber = std::uint32_t;
+using Term = std::uint32_t;
 
-/// The boot of an upper node that has a site, or is about to claim it.
-struct StoredTenure {
+/// The start of an upper node that has a site, or is about to claim it.
+struct Holder {
   int upper = 0;
   Boot boot = 0;
-  TenureNumber number = 0;  ///< 0 for none, and the site is then with the node that it is dealt to
-  bool operator==(const StoredTenure&) const = default;
+  Term term = 0;  ///< 0 for none, and the site is then with the node that it is dealt to
+  bool operator==(const Holder&) const = default;
 };
 
 /// What an upper node pages for until it is mended or accepted. It is an index of PageNames.
@@ -70,7 +70,7 @@ struct Turn {
 
   std::uint32_t number = 0;  ///< 0 until the first
   std::uint64_t value = 0;   ///< random
-  StoredTenure tenure = {};
+  Holder holder = {};
   // What the operator can see, and the operator's word on it. None of it outlasts the turn.
   PageNames pages = {};
   PageNames accepted = {};
@@ -132,9 +132,9 @@ class Turns {
     return found == stored_->end() ? Turn{} : found->second;
   }
   /// They are as new as `stored`.
-  RankedBoots boots() const {
+  Starts starts() const {
     const std::scoped_lock lock(lock_);
-    return boots_;
+    return starts_;
   }
   /// Moves with those two, and takes no lock.
   std::uint64_t changes() const { return changes_; }
@@ -185,15 +185,15 @@ class Turns {
   }
   /// After each read and each write, with what `asked` was before the read. A swap is forgotten once the
   /// store no longer has its `from`.
-  void set_stored(const BySite& stored, std::uint64_t asked = 0, const RankedBoots& boots = {}) {
+  void set_stored(const BySite& stored, std::uint64_t asked = 0, const Starts& starts = {}) {
     const std::scoped_lock lock(lock_);
     std::erase_if(wishes_.swaps, [&](const auto& wish) {
       const auto found = stored.find(wish.first);
       return (found == stored.end() ? Turn{} : found->second) != wish.second.from;
     });
-    if (stored_ != stored || boots_ != boots) {
+    if (stored_ != stored || starts_ != starts) {
       stored_ = stored;
-      boots_ = boots;
+      starts_ = starts;
       ++changes_;
     }
     answered_ = asked;
@@ -202,7 +202,7 @@ class Turns {
  private:
   mutable std::mutex lock_;
   std::optional<BySite> stored_;
-  RankedBoots boots_;
+  Starts starts_;
   Wishes wishes_;
   std::function<void()> wake_ = [] {};
   std::atomic<std::uint64_t> changes_ = 0;

@@ -69,14 +69,6 @@ void add_carrier_metrics(const std::vector<Watched>& nodes, std::vector<promethe
   }
   add(NodeKind::kUpper, "snr_db", "upper: the receiver's mean over about the last 256 delivered blocks",
       [](const WatchedCarrier& carrier) { return carrier.counters->snr_db(); });
-  for (const auto& [name, help, member] :
-       {std::tuple{"owner", "site: the number of the server that works for it", &std::pair<int, int>::first},
-        {"standby", "site: the number of the server that stands by", &std::pair<int, int>::second}}) {
-    add(NodeKind::kSite, name, help, [member = member](const WatchedCarrier& carrier) {
-      const auto pair = carrier.counters->pair();
-      return pair ? std::optional<double>((*pair).*member) : std::nullopt;
-    });
-  }
   add(NodeKind::kSite, "uplink_prbs_per_second", "site: the PRBs that the carrier's uplink slots have",
       [](const WatchedCarrier& carrier) { return carrier.prbs_a_second[0]; });
   add(NodeKind::kSite, "downlink_prbs_per_second", "site: the PRBs that its downlink slots have",

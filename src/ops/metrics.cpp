@@ -6,10 +6,10 @@
 #include <prometheus/text_serializer.h>
 
 #include <fstream>
+#include <mutex>
 
 #include "base/arena.h"
 #include "ops/carrier_metrics.h"
-#include "ops/site_report.h"
 #include "protocol/fingerprint.h"
 
 namespace ranpool::ops {
@@ -96,9 +96,9 @@ prometheus::MetricFamily latency(const std::vector<Watched>& nodes) {
     prometheus::ClientMetric& metric = family.metric.emplace_back();
     metric.label = labels_of(node);
     auto& histogram = metric.histogram;
-    const auto verdicts = report_of(node).verdicts;
-    for (std::size_t bucket = 0; bucket < verdicts.size(); ++bucket) {
-      histogram.sample_count += verdicts[bucket];
+    for (std::size_t bucket = 0; bucket <= node::kLatencyBounds.size(); ++bucket) {
+      histogram.sample_count += node.counters->get(
+          static_cast<node::Counter>(static_cast<std::size_t>(node::Counter::verdicts_by_250us) + bucket));
       histogram.bucket.push_back(
           {histogram.sample_count, bucket < node::kLatencyBounds.size()
                                        ? static_cast<double>(node::kLatencyBounds.at(bucket)) / 1e9
@@ -119,89 +119,99 @@ void write_file(const std::filesystem::path& file, std::string_view text) {
 
 }  // namespace
 
-void MetricsServer::set_configuration(std::uint32_t version, std::vector<Watched> nodes) {
-  const std::scoped_lock lock(mutex_);
-  configuration_ = version;
-  with_carriers_ = std::move(nodes);
-}
+class MetricsServer::Collector {
+ public:
+  explicit Collector(std::vector<Watched> nodes) : nodes_(std::move(nodes)) {}
 
-void MetricsServer::set_spares(std::map<std::string, NodeId> spares) {
-  const std::scoped_lock lock(mutex_);
-  spares_ = std::move(spares);
-}
+  std::uint64_t scrapes() const { return scrapes_; }
+  void set_configuration(std::uint32_t version, std::vector<Watched> nodes) {
+    const std::scoped_lock lock(mutex_);
+    configuration_ = version;
+    with_carriers_ = std::move(nodes);
+  }
+  void set_spares(std::map<std::string, NodeId> spares) {
+    const std::scoped_lock lock(mutex_);
+    spares_ = std::move(spares);
+  }
+  void set_keys(std::vector<KeyReport> keys) {
+    const std::scoped_lock lock(mutex_);
+    keys_ = std::move(keys);
+  }
 
-void MetricsServer::set_keys(std::vector<KeyReport> keys) {
-  const std::scoped_lock lock(mutex_);
-  keys_ = std::move(keys);
-}
+  PageServer::Reply claim_keys(std::string_view query) const {
+    const std::optional<node::Key> nonce = node::key_from_hex(query);
+    if (!nonce) return {"this page is for `ranpool keys`, which sends a nonce\n", false};
+    const std::scoped_lock lock(mutex_);
+    const std::int64_t map_version =
+        nodes_.empty() ? 0 : nodes_.front().counters->get(node::Counter::map_version);
+    return {write_key_claims(keys_, configuration_, map_version, *nonce)};
+  }
 
-PageServer::Reply MetricsServer::claim_keys(std::string_view query) const {
-  const std::optional<node::Key> nonce = node::key_from_hex(query);
-  if (!nonce) return {"this page is for `ranpool keys`, which sends a nonce\n", false};
-  const std::scoped_lock lock(mutex_);
-  const std::int64_t map_version =
-      nodes_.empty() ? 0 : nodes_.front().counters->get(node::Counter::map_version);
-  return {write_key_claims(keys_, configuration_, map_version, *nonce)};
-}
-
-PageServer::Reply MetricsServer::report_sites() const {
-  const std::scoped_lock lock(mutex_);
-  return {write_site_reports(with_carriers_)};
-}
-
-std::vector<prometheus::MetricFamily> MetricsServer::collect() const {
-  ++scrapes_;
-  std::vector<prometheus::MetricFamily> families;
-  for (std::size_t index = 0; index < node::kCounterInfo.size(); ++index) {
-    const node::CounterInfo& info = node::kCounterInfo[index];
-    if (info.name.starts_with("verdicts_")) continue;
-    const Spelling spelling = spell(info);
-    if (families.empty() || families.back().name != spelling.name) {
-      const auto type = info.is_gauge() ? prometheus::MetricType::Gauge : prometheus::MetricType::Counter;
-      families.push_back({spelling.name, spelling.help, type, {}});
+  std::vector<prometheus::MetricFamily> collect() const {
+    ++scrapes_;
+    std::vector<prometheus::MetricFamily> families;
+    for (std::size_t index = 0; index < node::kCounterInfo.size(); ++index) {
+      const node::CounterInfo& info = node::kCounterInfo[index];
+      if (info.name.starts_with("verdicts_")) continue;
+      const Spelling spelling = spell(info);
+      if (families.empty() || families.back().name != spelling.name) {
+        const auto type = info.is_gauge() ? prometheus::MetricType::Gauge : prometheus::MetricType::Counter;
+        families.push_back({spelling.name, spelling.help, type, {}});
+      }
+      for (const Watched& node : nodes_) {
+        if (!is_kept_by(info, node.id)) continue;
+        prometheus::ClientMetric& metric = families.back().metric.emplace_back();
+        metric.label = labels_of(node);
+        if (!spelling.cause.empty()) metric.label.push_back({"cause", spelling.cause});
+        const std::int64_t value = node.counters->get(static_cast<node::Counter>(index));
+        metric.counter.value = metric.gauge.value = static_cast<double>(value) / spelling.divisor;
+      }
     }
+    families.push_back(latency(nodes_));
+    const std::scoped_lock lock(mutex_);
+    add_carrier_metrics(with_carriers_, families);
+    families.push_back(memory());
+    families.push_back(flags("ranpool_build_info", "1, with the program's release and protocol version"));
     for (const Watched& node : nodes_) {
-      if (!is_kept_by(info, node.id)) continue;
-      prometheus::ClientMetric& metric = families.back().metric.emplace_back();
-      metric.label = labels_of(node);
-      if (!spelling.cause.empty()) metric.label.push_back({"cause", spelling.cause});
-      const std::int64_t value = node.counters->get(static_cast<node::Counter>(index));
-      metric.counter.value = metric.gauge.value = static_cast<double>(value) / spelling.divisor;
+      raise(families.back(), {{"node", node.id.name()},
+                              {"protocol", std::to_string(protocol::kVersion)},
+                              {"version", std::string(version())}});
     }
+    families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
+    for (const auto& [address, spare] : spares_) raise(families.back(), {{"spare", spare.name()}});
+    families.push_back(flags("ranpool_spare_address", "1 for the address of each such process"));
+    for (const auto& [address, spare] : spares_) raise(families.back(), {{"address", address}});
+    families.push_back(
+        flags("ranpool_configuration_version", "the version of the configuration that the node has taken"));
+    for (const Watched& node : nodes_) {
+      raise(families.back(), labels_of(node));
+      families.back().metric.back().gauge.value = configuration_;
+    }
+    add_key_metrics(keys_, families);
+    std::erase_if(families, [](const auto& family) { return family.metric.empty(); });
+    return families;
   }
-  families.push_back(latency(nodes_));
-  const std::scoped_lock lock(mutex_);
-  add_carrier_metrics(with_carriers_, families);
-  families.push_back(memory());
-  families.push_back(flags("ranpool_build_info", "1, with the program's release and protocol version"));
-  for (const Watched& node : nodes_) {
-    raise(families.back(), {{"node", node.id.name()},
-                            {"protocol", std::to_string(protocol::kVersion)},
-                            {"version", std::string(version())}});
-  }
-  families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
-  for (const auto& [address, spare] : spares_) raise(families.back(), {{"spare", spare.name()}});
-  families.push_back(flags("ranpool_spare_address", "1 for the address of each such process"));
-  for (const auto& [address, spare] : spares_) raise(families.back(), {{"address", address}});
-  families.push_back(
-      flags("ranpool_configuration_version", "the version of the configuration that the node has taken"));
-  for (const Watched& node : nodes_) {
-    raise(families.back(), labels_of(node));
-    families.back().metric.back().gauge.value = configuration_;
-  }
-  add_key_metrics(keys_, families);
-  std::erase_if(families, [](const auto& family) { return family.metric.empty(); });
-  return families;
-}
+
+ private:
+  std::vector<Watched> nodes_;
+  mutable std::mutex mutex_;
+  std::uint32_t configuration_ = 0;
+  std::vector<Watched> with_carriers_ = nodes_;
+  std::map<std::string, NodeId> spares_;
+  std::vector<KeyReport> keys_;
+  mutable std::atomic<std::uint64_t> scrapes_ = 0;
+};
+
+MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes, const Health* health)
+    : address_(address), health_(health), collector_(std::make_unique<Collector>(std::move(nodes))) {}
 
 void MetricsServer::listen() {
   const auto scrape = [this](std::string_view /*query*/) {
-    return PageServer::Reply{prometheus::TextSerializer().Serialize(collect())};
+    return PageServer::Reply{prometheus::TextSerializer().Serialize(collector_->collect())};
   };
   std::vector<PageServer::Page> pages = {{"/metrics", "text/plain; version=0.0.4; charset=utf-8", scrape}};
-  pages.push_back({kKeysPage, "text/plain", [this](std::string_view query) { return claim_keys(query); }});
   pages.push_back(
-      {kSitesPage, "application/json", [this](std::string_view /*query*/) { return report_sites(); }});
+      {kKeysPage, "text/plain", [this](std::string_view query) { return collector_->claim_keys(query); }});
   if (health_ != nullptr) {
     pages.push_back({"/healthz", "text/plain",
                      [this](std::string_view /*query*/) { return ok_unless(health_->why_unhealthy()); }});
@@ -216,13 +226,25 @@ void MetricsServer::listen() {
   address_.port = server_->port();
 }
 
+MetricsServer::~MetricsServer() = default;
+
+void MetricsServer::set_spares(std::map<std::string, NodeId> spares) const {
+  collector_->set_spares(std::move(spares));
+}
+
+void MetricsServer::set_configuration(std::uint32_t version, std::vector<Watched> nodes) const {
+  collector_->set_configuration(version, std::move(nodes));
+}
+
+void MetricsServer::set_keys(std::vector<KeyReport> keys) const { collector_->set_keys(std::move(keys)); }
+
 std::string_view version() { return RANPOOL_VERSION; }
 
 void MetricsServer::wait_for_scrape(double seconds) const {
   constexpr live::WallNanos kPoll = live::kWallSecond / 20;
-  const std::uint64_t before = scrapes_;
+  const std::uint64_t before = collector_->scrapes();
   const live::WallNanos end = live::wall_now() + static_cast<live::WallNanos>(seconds * live::kWallSecond);
-  while (scrapes_ == before && live::wall_now() < end) live::sleep_for(kPoll);
+  while (collector_->scrapes() == before && live::wall_now() < end) live::sleep_for(kPoll);
   // For the answer to be sent.
   live::sleep_for(kPoll);
 }

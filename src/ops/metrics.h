@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "ops/health.h"
@@ -20,8 +19,8 @@ inline constexpr const char* kAlertsFile = "alerts.yml";
 class MetricsServer {
  public:
   /// Port 0 takes a free one. With `health`, which outlives it, it also serves /healthz and /readyz.
-  MetricsServer(live::Address address, std::vector<Watched> nodes, const Health* health)
-      : address_(address), health_(health), nodes_(std::move(nodes)) {}
+  MetricsServer(live::Address address, std::vector<Watched> nodes, const Health* health);
+  ~MetricsServer();
 
   /// Throws std::runtime_error if it cannot, and may then be called again.
   void listen();
@@ -29,29 +28,21 @@ class MetricsServer {
   live::Address address() const { return address_; }
   /// The first node of each process that the pool map does not expect to run, by its address. From any
   /// thread.
-  void set_spares(std::map<std::string, NodeId> spares);
+  void set_spares(std::map<std::string, NodeId> spares) const;
   /// With the same nodes, and their carriers in that version. From any thread.
-  void set_configuration(std::uint32_t version, std::vector<Watched> nodes);
+  void set_configuration(std::uint32_t version, std::vector<Watched> nodes) const;
   /// From any thread.
-  void set_keys(std::vector<KeyReport> keys);
+  void set_keys(std::vector<KeyReport> keys) const;
   /// Returns when a scrape has begun since the call, or after this long.
   void wait_for_scrape(double seconds) const;
 
  private:
-  PageServer::Reply claim_keys(std::string_view query) const;
-  PageServer::Reply report_sites() const;
-  std::vector<prometheus::MetricFamily> collect() const;
+  class Collector;
 
   live::Address address_;
   const Health* health_;
-  std::vector<Watched> nodes_;
-  mutable std::mutex mutex_;
-  std::uint32_t configuration_ = 0;
-  std::vector<Watched> with_carriers_ = nodes_;
-  std::map<std::string, NodeId> spares_;
-  std::vector<KeyReport> keys_;
-  mutable std::atomic<std::uint64_t> scrapes_ = 0;
-  std::unique_ptr<PageServer> server_;  ///< last, since its thread reads the rest
+  std::unique_ptr<Collector> collector_;
+  std::unique_ptr<PageServer> server_;
 };
 
 struct ScrapeTarget {

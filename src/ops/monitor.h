@@ -32,7 +32,7 @@ class Monitor {
   /// Never from the slot path: it waits for the file, or a moment for the pipe.
   void log(spdlog::level::level_enum level, std::string_view text) const;
   /// Null if none are served.
-  MetricsServer* metrics() const { return metrics_.get(); }
+  const MetricsServer* metrics() const { return metrics_.get(); }
 
  private:
   std::unique_ptr<MetricsServer> serve(const std::vector<Watched>& nodes, const Options& options) const;

@@ -1,5 +1,7 @@
 #include "phy/capture.h"
 
+#include <algorithm>
+
 #include "nr/modulation/aligned_vector.h"
 #include "phy/ldpc_phy.h"
 #include "phy/uplink_compression.h"
@@ -25,7 +27,7 @@ std::optional<std::vector<std::uint8_t>> receive_capture(const Config& config, c
     pusch.pdu.data_scrambling_id = pusch.pdu.dmrs_scrambling_id = capture.n_id;
     const MutableBytes held = std::span(compressed).subspan(at * bytes, bytes);
     compress_uplink(pusch, capture.samples.subspan(at * count, count), width, held);
-    decoding.receptions[at] = {pusch, static_cast<std::uint8_t>(width), held.data()};
+    decoding.receptions.at(at) = {pusch, static_cast<std::uint8_t>(width), held.data()};
     phy->prepare(decoding);
     for (int code_block = 0; code_block < block.code_blocks(); ++code_block)
       phy->decode(decoding, code_block);

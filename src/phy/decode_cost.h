@@ -7,7 +7,7 @@
 /// them by what it measures.
 namespace ranpool::phy {
 
-/// The mean over blocks that pass and those that fail. `cost` is the total of a first transmission.
+/// Of a first transmission, in the mean over those that pass and those that fail. `cost` is its total.
 struct DecodeCost {
   /// Phy::prepare, which one core runs before any code block.
   Nanos estimation = 0;
@@ -20,9 +20,7 @@ struct DecodeCost {
   Nanos serial() const { return estimation + code_block; }
 };
 
-/// With several `receptions`, the earlier ones are taken to be like this one, and to have passed no code
-/// block.
-DecodeCost decode_cost(const Config& config, const Pusch& pusch, int receptions = 1);
+DecodeCost decode_cost(const Config& config, const Pusch& pusch);
 
 /// The LDPC decoder's, for one reception. `flat` says that the channel allows the receiver's flat path.
 Nanos estimation_cost(const Pusch& pusch, bool flat);

@@ -29,7 +29,7 @@ class EitherPhy final : public Phy {
   Phy& one_for(const Decoding& decoding) const {
     if (!decoding.is_patient) return own_;
     const auto is_carried = [](const Reception& reception) { return read_carried(reception).has_value(); };
-    return std::ranges::any_of(std::span(decoding.receptions.all).first(decoding.reception_count), is_carried)
+    return std::ranges::any_of(std::span(decoding.receptions).first(decoding.reception_count), is_carried)
                ? *carrying_
                : *ldpc_;
   }

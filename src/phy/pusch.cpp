@@ -10,13 +10,13 @@ struct ShortBlock {
   nr::BaseGraph graph = nr::BaseGraph::k1;
 };
 
-ShortBlock work_out(int prbs, const nr::Mcs& mcs, int elements_per_prb = nr::kDataElementsPerPrb) {
-  const int bits = nr::transport_block_size(mcs, prbs, elements_per_prb);
+ShortBlock work_out(int prbs, const nr::Mcs& mcs) {
+  const int bits = nr::transport_block_size(mcs, prbs);
   return {bits / 8, nr::choose_graph(bits, mcs.rate)};
 }
 
 /// Most blocks are small, and their table stays in the cache. A wide block's row would be far away.
-ShortBlock short_block(int prbs, int mcs, int layers, bool double_symbol) {
+ShortBlock short_block(int prbs, int mcs, int layers) {
   constexpr int kTabledPrbs = 4;
   static const auto kBlocks = [] {
     std::array<ShortBlock, kTabledPrbs * nr::kMcsTable.size()> blocks;
@@ -25,8 +25,6 @@ ShortBlock short_block(int prbs, int mcs, int layers, bool double_symbol) {
     return blocks;
   }();
   prbs *= layers;
-  if (double_symbol)
-    return work_out(prbs, nr::kMcsTable[mcs], nr::Pdu{.dmrs_symb_pos = kDoubleSymbols}.elements_per_prb());
   return prbs <= kTabledPrbs ? kBlocks[mcs * kTabledPrbs + prbs - 1] : work_out(prbs, nr::kMcsTable[mcs]);
 }
 
@@ -60,7 +58,6 @@ Pusch placed(const UplinkCarrier& carrier, Slot slot, UserId user, int transmiss
       pdu};
   const auto tick = static_cast<int>((slot % kSlotsPerFrame + kSlotsPerFrame) % kSlotsPerFrame);
   pusch.pdu.subcarrier_spacing = carrier.subcarrier_spacing;
-  pusch.pdu.offset_to_carrier = carrier.offset_to_carrier;
   pusch.pdu.slot = carrier.subcarrier_spacing == 0 ? tick / 2 : tick;
   return pusch;
 }
@@ -70,7 +67,7 @@ Pusch placed(const UplinkCarrier& carrier, Slot slot, UserId user, int transmiss
 Pusch make_pusch(const UplinkCarrier& carrier, Slot slot, UserId user, const ShortPusch& form) {
   constexpr unsigned kRntis = 65519;
   constexpr unsigned kCellIdentities = 1008;
-  const ShortBlock block = short_block(form.rb_size, form.mcs, form.layers, form.double_symbol);
+  const ShortBlock block = short_block(form.rb_size, form.mcs, form.layers);
   Pusch pusch = placed(carrier, slot, user, form.transmission, form.mcs, {});
   if (pusch.is_equalised()) pusch.streams = static_cast<std::uint8_t>(form.layers);
   nr::PuschPdu& pdu = pusch.pdu;
@@ -83,25 +80,14 @@ Pusch make_pusch(const UplinkCarrier& carrier, Slot slot, UserId user, const Sho
   pdu.nr_of_layers = form.layers;
   pdu.rb_start = form.rb_start;
   pdu.rb_size = form.rb_size;
-  if (form.first_layer == 0 && !form.double_symbol) return pusch;
-  if (form.double_symbol) pdu.dmrs_symb_pos = kDoubleSymbols;
-  for (int layer = 0; layer < form.layers; ++layer)
-    pdu.dmrs_ports |= 1U << nth_port(form.first_layer + layer, form.double_symbol);
-  if (pdu.dmrs_ports == pdu.first_ports()) pdu.dmrs_ports = 0;
   return pusch;
 }
 
 Pusch make_pusch(const UplinkCarrier& carrier, Slot slot, UserId user, const nr::PuschPdu& pdu,
                  int transmission) {
-  Pusch pusch = placed(carrier, slot, user, transmission, nearest_mcs(pdu), pdu);
-  // So that equal transmissions compare equal.
-  const bool is_from_0 = std::countr_one(pdu.dmrs_ports) == std::popcount(pdu.dmrs_ports);
-  if (is_from_0 && std::popcount(pdu.dmrs_ports) == pdu.nr_of_layers) pusch.pdu.dmrs_ports = 0;
-  return pusch;
+  return placed(carrier, slot, user, transmission, nearest_mcs(pdu), pdu);
 }
 
-std::size_t short_block_bytes(int prbs, int mcs, int layers, bool double_symbol) {
-  return short_block(prbs, mcs, layers, double_symbol).bytes;
-}
+std::size_t short_block_bytes(int prbs, int mcs, int layers) { return short_block(prbs, mcs, layers).bytes; }
 
 }  // namespace ranpool::phy

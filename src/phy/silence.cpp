@@ -15,9 +15,7 @@ namespace {
 bool has_other_pilots(const nr::PuschPdu& pdu, const nr::PuschSamples& grid) {
   constexpr int kMostPrbs = 16;
   constexpr std::size_t kStride = kMostPrbs * nr::kSubcarriersPerPrb + nr::kPadding;
-  if (grid.antennas() == 0 || pdu.num_dmrs_cdm_grps_no_data < 2 ||
-      nr::has_pilots_in(pdu, 0) == nr::has_pilots_in(pdu, 1))
-    return false;
+  if (pdu.num_dmrs_cdm_grps_no_data < 2 || pdu.nr_of_layers > 2) return false;
   const int prbs = std::min(pdu.rb_size, kMostPrbs);
   alignas(64) std::array<nr::Iq, kMaxStreams * kStride> samples;
   std::array<float, 2> energy{};
@@ -33,8 +31,7 @@ bool has_other_pilots(const nr::PuschPdu& pdu, const nr::PuschSamples& grid) {
       }
     }
   }
-  const int own = nr::has_pilots_in(pdu, 0) ? 0 : 1;
-  return energy[own] > energy[1 - own] * (2 + 6 / std::sqrt(static_cast<float>(pilots)));
+  return energy[0] > energy[1] * (2 + 6 / std::sqrt(static_cast<float>(pilots)));
 }
 
 }  // namespace

@@ -83,8 +83,6 @@ void Transmitter::transform(const nr::PuschPdu& pdu, const nr::PointGrid& points
   constexpr std::size_t kPilotStride = nr::kMaxSubcarriers / 2 + nr::kMaxFloatLanes;
   constexpr float kPilotAmplitude = Signal::kUnit * std::numbers::sqrt2_v<float> * nr::kPilotLevel;
   const int row = pdu.subcarriers();
-  const int port = std::countr_zero(pdu.ports());
-  const int group = port / 2 % 2;
   const float scale = Signal::kUnit * nr::unit_level(pdu.qam_mod_order) / std::sqrt(static_cast<float>(row));
   std::array<float, 2 * kPilotStride> pilots;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   nr::low_papr_sequence(pdu.dmrs_scrambling_id % 30, row / 2, pilots.data(), kPilotStride);
@@ -93,11 +91,8 @@ void Transmitter::transform(const nr::PuschPdu& pdu, const nr::PointGrid& points
     nr::Iq* out = &transformed_[symbol * row];
     if (nr::has_bit(pdu.dmrs_symb_pos, symbol)) {
       for (int at = 0; at < row / 2; ++at) {
-        const bool is_negated = (nr::has_bit(port, 0) && at % 2 == 1) !=
-                                (nr::has_bit(port, 2) && !nr::has_bit(pdu.pilot_pairs(), symbol));
-        const float amplitude = is_negated ? -kPilotAmplitude : kPilotAmplitude;
-        out[2 * at + group] = to_sample(amplitude * pilots[at], amplitude * pilots[kPilotStride + at]);
-        out[2 * at + 1 - group] = {};
+        out[2 * at] = to_sample(kPilotAmplitude * pilots[at], kPilotAmplitude * pilots[kPilotStride + at]);
+        out[2 * at + 1] = {};
       }
       continue;
     }

@@ -17,7 +17,7 @@ struct Cells {
 
   static Cells of(const Settings& settings, int site) {
     Cells cells;
-    for (int eaxc = 0; eaxc < settings.cells_of(site); ++eaxc)
+    for (int eaxc = 0; eaxc < settings.carriers_per_site; ++eaxc)
       cells.ids.at(eaxc) = settings.carrier(site, eaxc).cell_id;
     return cells;
   }

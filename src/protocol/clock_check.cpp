@@ -64,8 +64,6 @@ std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
   return sites;
 }
 
-Slot ticks_to_wait(const Settings& settings) { return slot_at(2 * settings.fibre_delay + kMostQueueing) + 2; }
-
 }  // namespace
 
 ClockCheck::ClockCheck(Context& context, bool may_serve_any)
@@ -74,7 +72,7 @@ ClockCheck::ClockCheck(Context& context, bool may_serve_any)
       peers_(peers_of(context.settings, context.self)),
       own_peers_(peers_.size()),
       outbox_(context, NodeId::site(0)),
-      wait_ticks_(ticks_to_wait(context.settings)),
+      wait_ticks_(slot_at(2 * context.settings.fibre_delay + kMostQueueing) + 2),
       // Nodes that start together spread their rounds.
       ticks_(static_cast<Slot>(phase_of(context.self.index() + 1) *
                                static_cast<double>(slot_at(is_site_ ? kSitePeriod : kPeriod)))) {
@@ -95,7 +93,6 @@ void ClockCheck::add_other_sites() {
 }
 
 void ClockCheck::grow(bool may_serve_any) {
-  wait_ticks_ = ticks_to_wait(context_.settings);
   peers_ = peers_of(context_.settings, context_.self);
   own_peers_ = peers_.size();
   for (const NodeId peer : peers_) {

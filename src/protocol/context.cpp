@@ -21,7 +21,6 @@ Context::Context(const Settings& node_settings, NodeId node, node::Host& node_ho
       job_settings(&node_settings),
       timing(settings),
       self(node),
-      cores(settings.cores_of(node)),
       shard(static_cast<std::uint8_t>(node.kind() == NodeKind::kSite ? settings.shard_of_site(node.index())
                                                                      : server_shard)),
       checks_invariants(node_host.checks_invariants()),
@@ -30,12 +29,11 @@ Context::Context(const Settings& node_settings, NodeId node, node::Host& node_ho
       host(node_host),
       counters(host.counters()),
       arena(arena_bytes, host.prefault() ? prefault_bytes : 0),
-      present_boots(settings, self) {}
+      incarnations(settings, self) {}
 
 void Context::adopt(const Settings& later) {
   *own_settings = later;
-  timing = Timing(settings);
-  present_boots.grow(settings, self);
+  incarnations.grow(settings, self);
 }
 
 Slice Context::keep(const node::Datagram& datagram, Bytes part) {
@@ -54,7 +52,7 @@ bool Context::is_of_this_pool(const node::Envelope& envelope) const {
 
 bool Context::accepts(const node::Datagram& datagram) {
   if (is_of_this_pool(datagram.envelope)) {
-    return key_scope.covers(*this, datagram) && present_boots.is_current(*this, datagram) &&
+    return key_scope.covers(*this, datagram) && incarnations.is_current(*this, datagram) &&
            !key_scope.exchange(*this, datagram);
   }
   // It is of a later version of the configuration.
@@ -63,7 +61,7 @@ bool Context::accepts(const node::Datagram& datagram) {
     return false;
   const NodeId from = datagram.envelope.from;
   // Its node has since started with this pool's settings, and it may be a recording.
-  if (present_boots.knows(from) && datagram.envelope.life < present_boots.life_of(from)) {
+  if (incarnations.knows(from) && datagram.envelope.life < incarnations.life_of(from)) {
     count(node::Counter::replayed_datagrams);
   } else {
     counters.add_mismatch({from, datagram.envelope.fingerprint});

@@ -3,11 +3,11 @@
 #include "base/arena.h"
 #include "node/node.h"
 #include "protocol/edition.h"
+#include "protocol/incarnations.h"
 #include "protocol/invariant.h"
 #include "protocol/key_scope.h"
 #include "protocol/placement.h"
 #include "protocol/planted.h"
-#include "protocol/present_boots.h"
 #include "protocol/settings.h"
 #include "protocol/timing.h"
 
@@ -29,14 +29,12 @@ struct Context {
   /// Whether a peer may rightly name a node that this one does not know yet. Such a message is skipped, and
   /// the rest of its datagram is read.
   bool may_be_behind() const { return settings.may_grow; }
-  /// At a server: the site's group that this shard has, or -1.
-  int group_of(int site) const { return settings.group_at(site, shard); }
   /// The process's configuration, if it is later than `settings`.
   const Edition* later_edition() const {
     const Edition* newest = settings.may_grow ? host.known_map().edition() : nullptr;
     return newest != nullptr && newest->exact.revision() > settings.revision() ? newest : nullptr;
   }
-  /// Changes `settings` and `timing`. All that was sized by them must follow in the same turn.
+  /// Changes `settings`. All that was sized by them must follow in the same turn.
   void adopt(const Settings& later);
   /// Keeps a part of a datagram beyond the call that brought it. False if the arena is full.
   Slice keep(const node::Datagram& datagram, Bytes part);
@@ -57,10 +55,8 @@ struct Context {
   const Settings& settings;
   /// The same and unchanging, for a server's jobs.
   const Settings* job_settings;
-  Timing timing;
+  const Timing timing;
   const NodeId self;
-  /// A server's. It has as many threads for its whole life, whatever later settings say.
-  const int cores;
   /// The part of a server that this is, or that a site belongs to.
   const std::uint8_t shard;
   const bool checks_invariants;
@@ -69,7 +65,7 @@ struct Context {
   node::Host& host;
   node::Counters& counters;
   Arena arena;
-  PresentBoots present_boots;
+  Incarnations incarnations;
   KeyScope key_scope{host};
   Nanos now = kLongAgo;
 };

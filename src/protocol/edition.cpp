@@ -7,12 +7,9 @@ namespace {
 constexpr Nanos kForAllToRead = millis(1500);
 
 Settings widest_of(Settings next, const Settings& last) {
-  next.each_carrier.resize(next.carrier_rows(), next.carrier(0));
-  for (int site = 0; site < last.sites; ++site) {
-    for (int cell = 0; cell < last.cells_of(site); ++cell) {
-      const CarrierId id = last.carrier_id(site, cell);
-      if (last.prbs_of(id) > next.prbs_of(id)) next.each_carrier.at(next.row_of(id)) = last.carrier(id);
-    }
+  next.each_carrier.resize(next.carriers(), next.carrier(0));
+  for (CarrierId id = 0; std::cmp_less(id, last.carriers()); ++id) {
+    if (last.prbs_of(id) > next.prbs_of(id)) next.each_carrier.at(id) = last.carrier(id);
   }
   next.prbs = std::max(next.prbs, last.prbs);
   return next;
@@ -27,11 +24,8 @@ Edition::Edition(Settings applied, const Settings& last, std::vector<std::string
       site_names(std::move(names)) {}
 
 bool have_same_carriers(const Settings& one, const Settings& other, int first_site, int end_site) {
-  for (int site = first_site; site < end_site; ++site) {
-    if (one.places_of(site).size() != other.places_of(site).size()) return false;
-    for (int cell = 0; cell < one.cells_of(site); ++cell) {
-      if (one.carrier(site, cell) != other.carrier(site, cell)) return false;
-    }
+  for (int id = first_site * one.carriers_per_site; id < end_site * one.carriers_per_site; ++id) {
+    if (one.carrier(id) != other.carrier(id)) return false;
   }
   return true;
 }

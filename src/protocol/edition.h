@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "protocol/placement.h"
-#include "protocol/sample_windows.h"
 
 namespace ranpool::protocol {
 
@@ -22,14 +21,13 @@ struct Edition {
   /// yet. A width is only a limit, and changes the meaning of no message.
   const Settings widest;
   const Placement placement;
-  const SampleWindows windows{exact};
   const std::vector<std::string> site_names;
 };
 
 /// Tells a MAC or an application of other sites or carriers, on its own thread.
 using TellProgram = std::function<void(const Edition&)>;
 
-/// Whether these sites, which both have, have the same carriers and places in both.
+/// Whether these sites, which both have, have the same carriers in both.
 bool have_same_carriers(const Settings& one, const Settings& other, int first_site, int end_site);
 
 /// Holds an edition back from a program, until the servers have had time to read it too. One that has not

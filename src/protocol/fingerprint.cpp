@@ -56,23 +56,13 @@ std::uint64_t carriers_digest(const Settings& s) {
          {its.prbs, its.scs_khz, static_cast<int>(its.duplex), antennas_sent(s, its.antennas), its.ul_layers,
           its.dl_layers, static_cast<int>(its.block_check)})
       digest = mix(digest + 1, value);
-    for (const int value : rarer_numbers_of(its)) digest = mix(digest + 1, value);
   }
   return digest;
-}
-
-std::vector<double> numbers_of_servers(const Settings& s) {
-  std::vector<double> numbers;
-  for (const Settings::Server& its : s.each_server)
-    numbers.insert(numbers.end(),
-                   {1.0 * its.office_number, 1.0 * its.first_of_domain, 1.0 * its.cores, its.port_gbps});
-  return numbers;
 }
 
 constexpr std::string_view kHosts = "dealing of servers to hosts";
 constexpr std::string_view kPlacement = "placement of sites (from seed, traffic and pool.placement)";
 constexpr std::string_view kCarriers = "list of carriers (from cells)";
-constexpr std::string_view kGroups = "division of sites into groups (from pool.largest_group)";
 constexpr std::string_view kFibres = "list of the sites' fibre lengths";
 
 /// A term, and one that is worked out from it unless it is given.
@@ -113,20 +103,20 @@ auto terms_of(const Settings& s, std::uint32_t version) {
       Term{"pool.servers", first.servers, 2000},
       Term{"pool.uppers", first.uppers, 1000},
       Term{"pool.silence_us", s.silence / micros(1), 100'000},
-      Term{"fronthaul.gbps", std::llround(first.link_gbps * 1000), 1'000'000, 1000},
-      Term{"fronthaul.distance_km", first.fibre_delay / micros(1), 10'000, 5},
+      Term{"fronthaul.gbps", std::llround(s.link_gbps * 1000), 1'000'000, 1000},
+      Term{"fronthaul.distance_km", s.fibre_delay / micros(1), 10'000, 5},
       Term{"fronthaul.mtu", s.mtu, 65'000},
       Term{"decoder.kind", static_cast<int>(s.phy.kind), 1, 1, {"ldpc", "tunable"}},
       Term{"pool.soft_state", static_cast<int>(s.soft_state), 1, 1, {"samples", "none"}},
-      Term{"pool.domains", first.domains, 2000},
+      Term{"pool.domains", s.domains, 2000},
       Term{"pool.shards", s.shards, 255},
       digest_term(kHosts, hosts),
-      Term{"fronthaul.site_gbps", std::llround(first.site_gbps * 1000), 100'000, 1000},
+      Term{"fronthaul.site_gbps", std::llround(s.site_gbps * 1000), 100'000, 1000},
       digest_term("carrier.tdd", s.tdd_pattern),
       digest_term(kPlacement, first.site_weights),
       Term{"count of uplink streams (from carrier.antennas and radio.combining)",
-           antennas_sent(s, first.phy.antennas), nr::kMaxAntennas},
-      Term{"pool.port_gbps", std::llround(first.port_gbps * 1000), 1'000'000, 1000},
+           antennas_sent(s, s.phy.antennas), nr::kMaxAntennas},
+      Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000},
       Term{kCarriers, static_cast<std::int64_t>(carriers_digest(first) & kMostDigest), kMostDigest},
       digest_term(kFibres, first.site_fibre),
       word_term("epoch_ns", s.epoch),
@@ -136,22 +126,16 @@ auto terms_of(const Settings& s, std::uint32_t version) {
       Term{"pool.sharing", s.share_between_servers ? 1 : 0, 1, 1, {"false", "true"}},
       Term{"fronthaul.pacing", s.pacing ? 1 : 0, 1, 1, {"false", "true"}},
       Term{"fronthaul.compression", s.fixed_width, 16},
-      Term{"carrier.scs_khz", first.scs_khz, 30, 1, {}, 30},
-      Term{"carrier.ul_layers", first.ul_layers, 8, 1, {}, 1},
-      Term{"carrier.dl_layers", first.dl_layers, 16, 1, {}, 1},
-      Term{"carrier.block_check", static_cast<int>(first.block_check), 1, 1, {"pool", "crc"}},
+      Term{"carrier.scs_khz", s.scs_khz, 30, 1, {}, 30},
+      Term{"carrier.ul_layers", s.ul_layers, 4, 1, {}, 1},
+      Term{"carrier.dl_layers", s.dl_layers, 4, 1, {}, 1},
+      Term{"carrier.block_check", static_cast<int>(s.block_check), 1, 1, {"pool", "crc"}},
       Term{"radio.hands_over", s.by_symbol ? 1 : 0, 1, 1, {"slots", "symbols"}},
       Term{"downlink.advance_us", s.downlink_advance / micros(1), 4000, 1, {}, 50},
       Term{"count of changes by `pool apply --stopped`", s.stops, 1000},
       Term{"pool.dus", s.dus ? 1 : 0, 1, 1, {"false", "true"}},
       Term{"pool.ack_after", static_cast<int>(s.ack_after), 1, 1, {"memory", "disk"}},
-      Term{"pool.shared_storage", s.shared_storage ? 1 : 0, 1, 1, {"false", "true"}},
-      Term{"count of downlink symbols in carrier.special_slot", s.special_slot.downlink, kSymbolsPerSlot},
-      Term{"count of uplink symbols in carrier.special_slot", s.special_slot.uplink, kSymbolsPerSlot},
-      Term{"carrier.offset_to_carrier", first.offset_to_carrier, kMostOffsetToCarrier},
-      digest_term(kGroups, first.carrier_groups),
-      Term{"pool.offices", first.offices, 2000},
-      digest_term("pool.each_server", numbers_of_servers(first))};
+      Term{"pool.shared_storage", s.shared_storage ? 1 : 0, 1, 1, {"false", "true"}}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

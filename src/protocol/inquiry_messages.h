@@ -1,17 +1,17 @@
 #pragma once
 
-#include "protocol/ledger_messages.h"
+#include "protocol/warrant_messages.h"
 
 /// The messages by which an upper node learns whether the ledger that it has read is a backup. They begin
-/// datagrams of their own. They change nothing at a server or a site, so they pass between any two boots.
+/// datagrams of their own. They change nothing at a server or a site, so they pass between any two starts.
 namespace ranpool::protocol {
 
-/// Upper node: which copies did that `writer` of the ledger have you free, of the site's places from `first`
+/// Upper node: which copies did that reader of the ledger have you free, of the site's places from `first`
 /// on? They are counted within the site. The site is asked the same of its third copies, whoever wrote.
 struct AskFreed {
   static constexpr std::uint8_t kType = 210;
   std::uint16_t site = 0;
-  Boot asker = 0;  ///< both as protocol::boot_in_tenure
+  Boot asker = 0;  ///< both as protocol::reader_of
   Boot writer = 0;
   std::uint32_t first = 0;
   constexpr auto fields() { return std::tie(site, asker, writer, first); }
@@ -31,18 +31,15 @@ struct FreedCopies {
 /// site has been told that all of its earlier blocks are safe.
 struct FreedSamples {
   static constexpr std::uint8_t kType = 212;
-  static constexpr std::size_t kEnough = 94;  ///< they fit the smallest datagram
+  static constexpr std::size_t kEnough = 96;  ///< they fit the smallest datagram
   AskFreed asked;
   RunId run = 0;
   Warrant::Number warrant = 0;
   bool has_users = false;  ///< that a ledger gave it
   bool has_age = false;    ///< as in RunStart
   std::uint32_t next = 0;
-  Unserved unserved = {};
   std::uint16_t length = 0;
-  constexpr auto fields() {
-    return std::tie(asked, run, warrant, has_users, has_age, next, unserved, length);
-  }
+  constexpr auto fields() { return std::tie(asked, run, warrant, has_users, has_age, next, length); }
 };
 
 }  // namespace ranpool::protocol

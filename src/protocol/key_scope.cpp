@@ -2,14 +2,13 @@
 
 #include "node/parcels.h"
 #include "node/revocations.h"
-#include "protocol/boot_messages.h"
 #include "protocol/downlink_messages.h"
 #include "protocol/generation_limit.h"
+#include "protocol/incarnation_messages.h"
 #include "protocol/inquiry_messages.h"
 #include "protocol/ledger_messages.h"
 #include "protocol/outbox.h"
 #include "protocol/petition_messages.h"
-#include "protocol/readers.h"
 #include "protocol/revocation_messages.h"
 #include "protocol/roll_messages.h"
 
@@ -18,37 +17,80 @@ namespace {
 
 constexpr Nanos kBetweenQuestions = millis(5);
 
+template <typename Entry>
+bool are_all_of(int site, const Settings& settings, Bytes payload) {
+  return for_each_entry<Entry>(payload, [&](const Entry& entry, auto... /*bytes*/) {
+    if constexpr (requires { entry.site; }) {
+      return entry.site == site;
+    } else {
+      return settings.site_of_user(entry.block.user) == site;
+    }
+  });
+}
+
+template <typename Entry>
+bool are_released(Warrant::Number Entry::*warrant, Bytes payload, Nanos now) {
+  return for_each_entry<Entry>(payload,
+                               [&](const Entry& entry) { return is_count_released(entry.*warrant, now); });
+}
+
 bool is_of_own_site(const Settings& settings, const node::Datagram& from_upper, Nanos now) {
   const int site = from_upper.envelope.from.index();
-  const auto has = [&](const CopyId& block) { return settings.site_of_user(block.user) == site; };
-  return read_messages(
-      from_upper.messages, [&](const Submission& said) { return said.site == site; },
-      [&](const SubmissionPart& part) { return part.of.site == site; },
-      [&](const Confirm& said) { return has(said.block); },
-      [&](const Receipt& said) { return has(said.block); },
-      [&](const Lacking& said) { return has(said.block); },
-      [&](const LeaseGrant& said) { return said.site == site && is_count_released(said.number, now); },
-      [&](const LeaseRenewal& said) { return said.site == site; },
-      [&](const Census& said) { return said.site == site && is_count_released(said.warrant, now); },
-      [&](const AskFreed& said) { return said.site == site; },
-      [&](const RollAnswer& answer) { return answer.asked.site == site; },
-      [](std::uint8_t type, Bytes /*payload*/) {
-        // Only the entries above give the first two a meaning. The others' readers know who has the master.
-        constexpr std::array<std::uint8_t, 7> kOfNoSite = {
-            node::ParcelEntry::kType, SubmittedBytes::kType, Hello::kType,
-            Petition::kType,          Ping::kType,           Pong::kType,
-            Superseded::kType};
-        return std::ranges::count(kOfNoSite, type) > 0;
-      });
+  return fronthaul::for_each_message(from_upper.messages, [&](std::uint8_t type, Bytes payload) {
+    switch (type) {
+      case Submission::kType:
+        return are_all_of<Submission>(site, settings, payload);
+      case SubmissionPart::kType:
+        return for_each_entry<SubmissionPart>(payload,
+                                              [&](const auto& part) { return part.of.site == site; });
+      // Only those entries give them a meaning.
+      case node::ParcelEntry::kType:
+      case SubmittedBytes::kType:
+        return true;
+      case Confirm::kType:
+        return are_all_of<Confirm>(site, settings, payload);
+      case Receipt::kType:
+        return are_all_of<Receipt>(site, settings, payload);
+      case Lacking::kType:
+        return are_all_of<Lacking>(site, settings, payload);
+      case Permit::kType:
+        return are_all_of<Permit>(site, settings, payload) && are_released(&Permit::number, payload, now);
+      case Renewal::kType:
+        return are_all_of<Renewal>(site, settings, payload);
+      case Census::kType:
+        return are_all_of<Census>(site, settings, payload) && are_released(&Census::warrant, payload, now);
+      case AskFreed::kType:
+        return are_all_of<AskFreed>(site, settings, payload);
+      case RollAnswer::kType:
+        return for_each_entry<RollAnswer>(payload,
+                                          [&](const auto& answer) { return answer.asked.site == site; });
+      // Their readers know who has the master.
+      case Hello::kType:
+      case Petition::kType:
+      case Ping::kType:
+      case Pong::kType:
+      case Superseded::kType:
+        return true;
+      default:
+        return false;
+    }
+  });
+}
+
+template <typename Write>
+void reply(Context& context, const node::Envelope& to, Write&& write) {
+  Outbox outbox(context, to.from);
+  outbox.set_shard(to.shard);
+  write(outbox);
+  outbox.flush();
 }
 
 void tell(Context& context, const node::Envelope& asker, const node::Revocations::BySite& revoked) {
-  std::vector<RevokedSite> sites;
-  for (const auto& [site, times] : revoked) sites.push_back({static_cast<std::uint16_t>(site), times});
-  Outbox outbox(context, asker.from);
-  outbox.set_shard(asker.shard);
-  outbox.add_list(Revoked{asker.boot}, sites);
-  outbox.flush();
+  reply(context, asker, [&](Outbox& outbox) {
+    const Revoked head{asker.boot, static_cast<std::uint32_t>(revoked.size() * wire_size<RevokedSite>())};
+    WireWriter out = outbox.add(head, head.length);
+    for (const auto& [site, times] : revoked) out.put(RevokedSite{static_cast<std::uint16_t>(site), times});
+  });
 }
 
 bool learn(Context& context, node::Revocations& revocations, Bytes sites) {
@@ -100,7 +142,7 @@ bool KeyScope::exchange(Context& context, const node::Datagram& datagram) {
   Nanos& asked = asked_.try_emplace(datagram.envelope.from, kLongAgo).first->second;
   if (context.now >= asked + kBetweenQuestions) {
     asked = context.now;
-    send_one(context, datagram.envelope.from, AskRevoked{context.boot}, datagram.envelope.shard);
+    reply(context, datagram.envelope, [&](Outbox& outbox) { outbox.add(AskRevoked{context.boot}); });
   }
   // Its downlink would leave under a key that may be revoked.
   return datagram.envelope.from.kind() == NodeKind::kUpper && !revocations_->are_known;

@@ -5,16 +5,16 @@
 
 namespace ranpool::protocol {
 
-/// An upper node that shares its storage, to every site: the tenure in which it has the site, if the site has
-/// answered it in that tenure, and still does. Otherwise 0.
+/// An upper node that shares its storage, to every site: the term in which it has the site, if the site has
+/// answered it in that term, and still does. Otherwise 0.
 ///
-/// Site, in answer: the highest tenure that any has named within kLasts.
+/// Site, in answer: the highest term that any has named within kLasts.
 struct Knock {
   static constexpr std::uint8_t kType = 173;
   static constexpr Nanos kPeriod = millis(100);
   static constexpr Nanos kLasts = millis(250);
-  node::TenureNumber tenure_number = 0;
-  constexpr auto fields() { return std::tie(tenure_number); }
+  node::Term term = 0;
+  constexpr auto fields() { return std::tie(term); }
 };
 
 }  // namespace ranpool::protocol

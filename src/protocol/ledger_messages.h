@@ -45,19 +45,6 @@ struct PairNotice {
   constexpr auto fields() { return std::tie(slot, pair, phase, roll, left, warrant); }
 };
 
-/// Site, after a PairNotice: where the downlink of one of its later groups should go.
-struct GroupPair {
-  static constexpr std::uint8_t kType = 196;
-  Slot slot = 0;
-  std::uint8_t group = 0;
-  Pair pair;
-  constexpr auto fields() { return std::tie(slot, group, pair); }
-};
-
-/// The site's last runs before this one that ended while they waited for the ledger, and so had no ACK. The
-/// rest are 0. A ledger may have recorded them, and cannot know by itself that its answer never came.
-using Unserved = std::array<RunId, 3>;
-
 /// Site, just before each PairNotice until this boot of the upper node has sent the run anything. The upper
 /// node takes no run for the present one without it.
 struct RunStart {
@@ -69,10 +56,8 @@ struct RunStart {
   bool has_age = false;     ///< as node::Host::memory_age, so it would not serve from older memory
   bool has_strays = false;  ///< or it is fresh, and keeps blocks that may become strays
   bool is_retired = false;  ///< on a shared folder, only the site can know that
-  Unserved unserved = {};
-  std::uint32_t places = 0;  ///< as many as its state has, which the ledger must have too
   constexpr auto fields() {
-    return std::tie(upper, folder, least, is_leaving, has_age, has_strays, is_retired, unserved, places);
+    return std::tie(upper, folder, least, is_leaving, has_age, has_strays, is_retired);
   }
 };
 

@@ -34,10 +34,10 @@ inline Nanos downlink_crossing(int mtu, std::int64_t bytes) {
 /// The most downlink that the upper nodes hand one server in a slot, in bytes. Receiving it takes an eighth
 /// of the cores at most, of which the packets cost more than the bytes where the MTU is small.
 /// It takes no price, since what is handed in must be encoded and sent too.
-inline std::int64_t most_handed_in(const Settings& settings, NodeId server) {
+inline std::int64_t most_handed_in(const Settings& settings) {
   return std::min(
-      PortShares(settings, settings.port_gbps_of(server)).submissions,
-      kSlotTime / 8 * settings.mtu / crossing(settings.mtu, settings.mtu) * settings.cores_of(server));
+      PortShares(settings).submissions,
+      kSlotTime / 8 * settings.mtu / crossing(settings.mtu, settings.mtu) * settings.cores_per_server);
 }
 
 }  // namespace ranpool::protocol

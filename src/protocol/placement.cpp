@@ -6,8 +6,6 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "protocol/groups.h"
-#include "protocol/offices.h"
 
 namespace ranpool::protocol {
 namespace {
@@ -18,8 +16,6 @@ constexpr int kMostStandbys = 8;
 // In sites of mean weight: the packets of one that is idle, and what it is worth to keep neighbours apart.
 constexpr double kIdleSite = 0.5;
 constexpr double kBesideANeighbour = 8;
-// A large site keeps off the shard that also deals the link, which can take half of a slow core.
-constexpr double kFirstShard = 2;
 // A move that lightens a standby by less than this share is not worth a shard's smaller batches.
 constexpr double kLeastGain = 0.05;
 // The part of a site's work that its standby has too.
@@ -38,15 +34,6 @@ std::vector<double> relative_weights(const Settings& settings) {
   return weights;
 }
 
-/// Each server's cores, where the mean server has 1.
-std::vector<double> relative_sizes(const Settings& settings) {
-  const double all = settings.all_cores();
-  std::vector<double> sizes(settings.servers);
-  for (int index = 0; index < settings.servers; ++index)
-    sizes[index] = settings.cores_of(NodeId::server(index)) * settings.servers / all;
-  return sizes;
-}
-
 template <typename Less>
 std::vector<int> sorted_range(int first, int count, Less less) {
   std::vector<int> indices(count);
@@ -57,10 +44,7 @@ std::vector<int> sorted_range(int first, int count, Less less) {
 
 // Each run of as many neighbouring sites as there are servers is dealt one to a server, so that a surge
 // scatters. Within a run the heaviest site goes to the lightest server, and the most uneven runs go first.
-// Servers that differ in size fill evenly instead, which scatters neighbours as far as their sizes allow.
-std::vector<int> choose_owners(const std::vector<double>& weights, const std::vector<double>& sizes) {
-  const int servers = static_cast<int>(sizes.size());
-  const bool are_alike = std::ranges::max(sizes) == 1;
+std::vector<int> choose_owners(const std::vector<double>& weights, int servers) {
   const int sites = static_cast<int>(weights.size());
   const auto heavier = [&](int a, int b) { return weights[a] > weights[b]; };
   std::vector<std::vector<int>> runs;
@@ -75,10 +59,8 @@ std::vector<int> choose_owners(const std::vector<double>& weights, const std::ve
     const std::vector<int> lightest =
         sorted_range(0, servers, [&](int a, int b) { return load[a] < load[b]; });
     for (std::size_t rank = 0; rank < run.size(); ++rank) {
-      const auto with_it = [&](int server) { return load[server] + weights[run[rank]] / sizes[server]; };
-      const int owner = owners[run[rank]] =
-          are_alike ? lightest[rank] : std::ranges::min(lightest, {}, with_it);
-      load[owner] = with_it(owner);
+      owners[run[rank]] = lightest[rank];
+      load[lightest[rank]] += weights[run[rank]];
     }
   }
   return owners;
@@ -100,29 +82,20 @@ std::vector<std::vector<NodeId>> choose_standbys(const Settings& settings) {
   const int rounds = (servers - 1) | 1;
   const int wanted = std::min(rounds, std::clamp(settings.shards, kFewestStandbys, kMostStandbys));
   std::vector<std::vector<NodeId>> chosen(servers);
-  const bool has_offices = settings.count_offices() > 1;
-  std::vector<Separation> farthest(servers, Separation::kApart);
-  const auto between = [&](int one, int other) {
-    return separation(settings, NodeId::server(one), NodeId::server(other));
-  };
-  for (int server = 0; has_offices && server < servers; ++server) {
-    for (int other = 0; other < servers && farthest[server] != Separation::kOffices; ++other)
-      farthest[server] = std::max(farthest[server], between(server, other));
-  }
-  const auto is_far = [&](int owner, int other) { return between(owner, other) == farthest[owner]; };
   const auto suits = [&](int owner, int other) {
-    return is_far(owner, other) && std::ranges::count(chosen[owner], NodeId::server(other)) == 0;
+    return settings.apart(NodeId::server(owner), NodeId::server(other)) &&
+           std::ranges::count(chosen[owner], NodeId::server(other)) == 0;
   };
-  std::vector<int> owners(servers);  // that each has taken beside those that it meets
   for (int place = 0; place < wanted; ++place) {
     const int round = place * rounds / wanted;
-    // Those whose opponent is in their own failure domain or office meet each other. Later rounds would lead
-    // them all to the same few servers.
+    // Those whose opponent is in their own failure domain meet each other. Later rounds would lead them all
+    // to the same few servers.
     std::vector<int> met(servers);
     std::vector<int> waiting;
     for (int server = 0; server < servers; ++server) {
       met[server] = opponent(server, round, servers);
-      if (met[server] == server || is_far(server, met[server])) continue;
+      if (met[server] == server || settings.apart(NodeId::server(server), NodeId::server(met[server])))
+        continue;
       const auto match = std::ranges::find_if(
           waiting, [&](int other) { return suits(server, other) && suits(other, server); });
       if (match == waiting.end()) {
@@ -134,15 +107,9 @@ std::vector<std::vector<NodeId>> choose_standbys(const Settings& settings) {
     }
     for (int server = 0; server < servers; ++server) {
       int other = met[server];
-      // A larger office has servers left over in every round, and they share the others evenly.
-      const bool is_left_over = has_offices && !suits(server, other);
-      for (int skipped = 1; skipped < rounds && (is_left_over || !suits(server, other)); ++skipped) {
-        const int next = opponent(server, (round + skipped) % rounds, servers);
-        if (!suits(server, other) || (suits(server, next) && owners[next] < owners[other])) other = next;
-      }
-      if (!suits(server, other)) continue;
-      chosen[server].push_back(NodeId::server(other));
-      owners[other] += is_left_over ? 1 : 0;
+      for (int skipped = 1; skipped < rounds && !suits(server, other); ++skipped)
+        other = opponent(server, (round + skipped) % rounds, servers);
+      if (suits(server, other)) chosen[server].push_back(NodeId::server(other));
     }
   }
   return chosen;
@@ -166,8 +133,7 @@ int lightest_standby(const Settings& settings, const std::vector<NodeId>& standb
 // must keep the time for it. So sites move to the owner's lightest standby while that lightens the heaviest.
 // A site keeps its shard, which is stored.
 void even_out(std::vector<Pair>& pairs, const std::vector<int>& sites, const std::vector<double>& weights,
-              const std::vector<double>& sizes, const std::vector<NodeId>& standbys,
-              std::vector<double> loads) {
+              const std::vector<NodeId>& standbys, std::vector<double> loads) {
   while (!sites.empty()) {
     const auto [lightest, heaviest] = std::ranges::minmax_element(loads);
     const double gap = *heaviest - *lightest;
@@ -178,8 +144,7 @@ void even_out(std::vector<Pair>& pairs, const std::vector<int>& sites, const std
     std::tuple best(kLeastGain * *heaviest, -1, -1);
     const auto consider = [&](int site, int back) {
       const double moved = weights[site] - (back < 0 ? 0 : weights[back]);
-      best = std::max(best, std::tuple(std::min(moved / sizes[from.index()], gap - moved / sizes[to.index()]),
-                                       site, back));
+      best = std::max(best, std::tuple(std::min(moved, gap - moved), site, back));
     };
     for (const int site : sites) {
       if (pairs[site].standby != from) continue;
@@ -193,18 +158,17 @@ void even_out(std::vector<Pair>& pairs, const std::vector<int>& sites, const std
     const double moved = weights[site] - (back < 0 ? 0 : weights[back]);
     pairs[site].standby = to;
     if (back >= 0) pairs[back].standby = from;
-    *heaviest -= moved / sizes[from.index()];
-    *lightest += moved / sizes[to.index()];
+    *heaviest -= moved;
+    *lightest += moved;
   }
 }
 
 // In a small pool a crash moves many sites to each survivor, and a hash would deal them unevenly. So each
 // site, the heaviest first, takes the spare that is lightest once either server of its pair is lost.
 std::vector<NodeId> choose_first_spares(const Settings& settings, const std::vector<Pair>& pairs,
-                                        const std::vector<double>& weights, const std::vector<double>& sizes,
-                                        const std::vector<int>& sites) {
+                                        const std::vector<double>& weights, const std::vector<int>& sites) {
   const int servers = settings.servers;
-  if (servers > kSmallPool || std::ssize(sites) <= 2 * servers) return {};
+  if (servers > kSmallPool || settings.sites <= 2 * servers) return {};
   // By the server that is lost: each survivor's work, and what each owner leaves to each standby.
   struct After {
     std::array<double, kSmallPool> work{};
@@ -234,8 +198,7 @@ std::vector<NodeId> choose_first_spares(const Settings& settings, const std::vec
       const NodeId spare = NodeId::server(index);
       if (!settings.apart(spare, owner) || !settings.apart(spare, standby)) continue;
       const double load =
-          (after[owner.index()].load(standby, spare) + after[standby.index()].load(owner, spare)) /
-          sizes[index];
+          after[owner.index()].load(standby, spare) + after[standby.index()].load(owner, spare);
       if (load < least) std::tie(least, spares[site]) = std::pair(load, spare);
     }
     if (!spares[site]) continue;
@@ -247,69 +210,50 @@ std::vector<NodeId> choose_first_spares(const Settings& settings, const std::vec
 
 }  // namespace
 
-// Each group is dealt as a site of its own, here and above. Its packets are work for one shard on each server
-// of its pair. The heaviest goes first, to the two that have the least, and so fixes its site's other shards.
+// A site's packets are work for one shard on each server of its pair. The heaviest site goes first, to the
+// two that have the least.
 Placement::Placement(const Settings& settings)
     : settings_(settings),
       weights_(relative_weights(settings)),
       standbys_(choose_standbys(settings)),
-      pairs_(count_groups(settings)),
+      pairs_(settings.sites),
       shards_(settings.sites) {
-  std::vector<double> weights;
-  std::vector<int> sites;
-  for (int site = 0; site < settings.sites; ++site) {
-    firsts_.push_back(static_cast<int>(sites.size()));
-    for (int group = 0; group < settings.groups_of(site); ++group)
-      weights.push_back(weights_[site] * share_of(settings, site, group));
-    sites.resize(weights.size(), site);
-  }
-  const int groups = firsts_.emplace_back(sites.size());
-  std::vector<int> fixed(settings.site_shards.begin(), settings.site_shards.end());
-  fixed.resize(settings.sites, -1);
   const int servers = settings.servers;
   const int shards = settings.shards;
-  const std::vector<double> sizes = relative_sizes(settings);
-  const std::vector<int> owners = choose_owners(weights, sizes);
+  const std::vector<int> owners = choose_owners(weights_, servers);
   std::vector<std::vector<double>> standing_by(servers);
   std::vector<std::vector<double>> packets(servers, std::vector<double>(shards));
   // The shards that already have one of the owner's neighbouring sites, which may well surge with this one.
-  std::vector<std::vector<std::uint64_t>> taken(servers,
-                                                std::vector<std::uint64_t>(groups / servers / shards + 1));
+  std::vector<std::vector<std::uint64_t>> taken(
+      servers, std::vector<std::uint64_t>(settings.sites / servers / shards + 1));
   const std::vector<int> heaviest_first =
-      sorted_range(0, groups, [&](int a, int b) { return weights[a] > weights[b]; });
-  for (const int dealt : heaviest_first) {
-    const int site = sites[dealt];
-    const int group = dealt - firsts_[site];
-    const int owner = owners[dealt];
+      sorted_range(0, settings.sites, [&](int a, int b) { return weights_[a] > weights_[b]; });
+  for (const int site : heaviest_first) {
+    const int owner = owners[site];
     const std::vector<NodeId>& standbys = standbys_of(NodeId::server(owner));
     standing_by[owner].resize(standbys.size());
-    std::uint64_t& near = taken[owner][dealt / servers / shards];
+    std::uint64_t& near = taken[owner][site / servers / shards];
     std::tuple best(std::numeric_limits<double>::infinity(), 0, 0);
     for (int shard = 0; shard < shards; ++shard) {
-      if (fixed[site] >= 0 && shard != (fixed[site] + group) % shards) continue;
+      if (site < std::ssize(settings.site_shards) && shard != settings.site_shards[site]) continue;
       const int place = lightest_standby(settings, standbys, standing_by[owner], owner, shard);
-      double load = packets[owner][shard] + packets[standbys[place].index()][shard] +
-                    ((near >> shard & 1) != 0 ? kBesideANeighbour : 0);
-      for (int other = 0, count = settings.groups_of(site); count > 1 && other < count; ++other) {
-        const int its = (shard + shards + other - group) % shards;
-        load +=
-            (other == group ? 0 : packets[owners[firsts_[site] + other]][its]) + (its == 0 ? kFirstShard : 0);
-      }
+      const double load = packets[owner][shard] + packets[standbys[place].index()][shard] +
+                          ((near >> shard & 1) != 0 ? kBesideANeighbour : 0);
       best = std::min(best, std::tuple(load, shard, place));
     }
     const auto [load, shard, place] = best;
-    pairs_[dealt] = {NodeId::server(owner), standbys[place]};
-    fixed[site] = shards_[site] = static_cast<std::uint8_t>((shard + shards - group % shards) % shards);
+    pairs_[site] = {NodeId::server(owner), standbys[place]};
+    shards_[site] = static_cast<std::uint8_t>(shard);
     near |= std::uint64_t{1} << shard;
-    standing_by[owner][place] += weights[dealt] / sizes[standbys[place].index()];
-    packets[owner][shard] += weights[dealt] + kIdleSite;
-    packets[pairs_[dealt].standby.index()][shard] += weights[dealt] + kIdleSite;
+    standing_by[owner][place] += weights_[site];
+    packets[owner][shard] += weights_[site] + kIdleSite;
+    packets[pairs_[site].standby.index()][shard] += weights_[site] + kIdleSite;
   }
   std::vector<std::vector<int>> owned(servers);
-  for (int dealt = 0; dealt < groups; ++dealt) owned[owners[dealt]].push_back(dealt);
+  for (int site = 0; site < settings.sites; ++site) owned[owners[site]].push_back(site);
   for (int owner = 0; owner < servers; ++owner)
-    even_out(pairs_, owned[owner], weights, sizes, standbys_[owner], standing_by[owner]);
-  first_spares_ = choose_first_spares(settings, pairs_, weights, sizes, heaviest_first);
+    even_out(pairs_, owned[owner], weights_, standbys_[owner], standing_by[owner]);
+  first_spares_ = choose_first_spares(settings, pairs_, weights_, heaviest_first);
 }
 
 const std::vector<NodeId>& Placement::standbys_of(NodeId owner) const {
@@ -323,22 +267,21 @@ const std::vector<NodeId>& Placement::standbys_of(NodeId owner) const {
 }
 
 // Those that can replace either member come first, since a whole rack may fail.
-std::uint64_t Placement::spare_rank(int site, NodeId server, int group) const {
-  if (!first_spares_.empty() && server == first_spares_[firsts_[site] + group]) return 0;
-  const auto [owner, standby] = pair(site, group);
-  const bool fits_both = settings_.apart(server, owner) && settings_.apart(server, standby);
-  return mix(mix(kRendezvousLabel + group, site), server.index()) >> 1 |
-         (fits_both ? 0 : std::uint64_t{1} << 63);
+std::uint64_t Placement::spare_rank(int site, NodeId server) const {
+  if (!first_spares_.empty() && server == first_spares_[site]) return 0;
+  const bool fits_both =
+      settings_.apart(server, pair(site).owner) && settings_.apart(server, pair(site).standby);
+  return mix(mix(kRendezvousLabel, site), server.index()) >> 1 | (fits_both ? 0 : std::uint64_t{1} << 63);
 }
 
-std::vector<NodeId> Placement::ranking(int site, int group) const {
+std::vector<NodeId> Placement::ranking(int site) const {
   std::vector<std::pair<std::uint64_t, NodeId>> spares;
   for (int index = 0; index < settings_.servers; ++index) {
     const NodeId server = NodeId::server(index);
-    if (!pair(site, group).has(server)) spares.emplace_back(spare_rank(site, server, group), server);
+    if (!pair(site).has(server)) spares.emplace_back(spare_rank(site, server), server);
   }
   std::ranges::sort(spares);
-  std::vector<NodeId> all = {pair(site, group).owner, pair(site, group).standby};
+  std::vector<NodeId> all = {pair(site).owner, pair(site).standby};
   for (const auto& [rank, server] : spares) all.push_back(server);
   return all;
 }

@@ -9,8 +9,8 @@ namespace ranpool::protocol {
 /// How a server's port is split, in bytes a slot. The split is fixed, since the upper layers hand in a slot's
 /// downlink unasked, after the uplink beside it has been granted.
 struct PortShares {
-  PortShares(const Settings& settings, double gbps)
-      : submissions(static_cast<std::int64_t>(gbps / 8 * kSlotTime / 5)),
+  explicit PortShares(const Settings& settings)
+      : submissions(static_cast<std::int64_t>(settings.port_gbps / 8 * kSlotTime / 5)),
         uplink(within_deadline(13 * submissions / 4, Timing(settings))),
         spare(4 * submissions - uplink),
         downlink(5 * submissions / 2),
@@ -20,7 +20,7 @@ struct PortShares {
   std::int64_t uplink;       ///< in: samples, and copies of blocks
   std::int64_t spare;        ///< in: the rest
   std::int64_t downlink;     ///< out, beside copies and relays
-  /// Out of an upper node's port, if it is as fast. With a surge's half as much again it still fits.
+  /// Out of an upper node's port, which is as fast. With a surge's half as much again it still fits.
   std::int64_t upper_submissions;
 
  private:

@@ -12,7 +12,7 @@ namespace ranpool::protocol {
 
 inline phy::UplinkCarrier uplink_carrier(const Settings& settings, CarrierId id) {
   const Carrier carrier = settings.carrier(id);
-  return {id, carrier.numerology(), carrier.antennas, settings.phy.form(), carrier.offset_to_carrier};
+  return {id, carrier.numerology(), carrier.antennas, settings.phy.form()};
 }
 
 struct PackedPusch {
@@ -37,8 +37,8 @@ CheckedPusch check_pusch(const phy::UplinkCarrier& carrier, Slot slot, UserId us
                          const phy::ShortPusch& form, int rv_index);
 CheckedPusch check_pusch(const phy::UplinkCarrier& carrier, Slot slot, UserId user, const nr::PuschPdu& pdu,
                          int transmission);
-/// The same of any bytes. They state their own spacing and offset, since a third copy outlives a change of
-/// the carrier's.
+/// The same of any bytes. They state their own spacing, since a third copy outlives a change of the
+/// carrier's.
 CheckedPusch unpack(phy::UplinkCarrier carrier, Slot slot, UserId user, const PuschHead& head, Bytes tail);
 
 /// Of a PUSCH that has passed those: why its carrier cannot have it as it is configured now.

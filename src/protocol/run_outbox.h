@@ -41,7 +41,7 @@ class RunOutbox {
   void make_room(std::size_t bytes) {
     if (!outbox_.fits(bytes)) flush();
     if (!empty()) return;
-    if (tenure_.number != 0) outbox_.add(tenure_);
+    if (tenure_.term != 0) outbox_.add(tenure_);
     outbox_.add(RunContext{run_});
   }
 

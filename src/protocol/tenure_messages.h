@@ -8,7 +8,7 @@
 /// nodes send none of them.
 namespace ranpool::protocol {
 
-/// Upper node: it has the site in that tenure. It repeats this to all servers, and begins each datagram for
+/// Upper node: it has the site since that term. It repeats this to all servers, and begins each datagram for
 /// the site's run with it.
 ///
 /// Server, to an upper node that speaks for a site out of turn: this is the tenure that it follows.
@@ -16,23 +16,21 @@ struct Tenure {
   static constexpr std::uint8_t kType = 170;
   std::uint16_t site = 0;
   std::uint16_t upper = 0;
-  node::TenureNumber number = 0;
+  node::Term term = 0;
   Slot first_slot = 0;  ///< of its downlink. The slots before are its predecessor's
-  constexpr auto fields() { return std::tie(site, upper, number, first_slot); }
+  constexpr auto fields() { return std::tie(site, upper, term, first_slot); }
 
-  /// Two have one number only if the map's store has gone back. The one that a peer hears first then stands.
+  /// Two have one term only if the map's store has gone back. The one that a peer hears first then stands.
   bool excludes(const Tenure& other) const {
-    return number > other.number || (number == other.number && upper != other.upper);
+    return term > other.term || (term == other.term && upper != other.upper);
   }
 };
 
 /// One boot of an upper node may read a site's ledger many times, and knows nothing of the earlier ones. So
 /// wherever a message for or about the ledger names the upper node's boot, this stands for it.
-inline Boot boot_in_tenure(Boot boot, node::TenureNumber tenure) {
-  return tenure == 0 ? boot : boot_from(mix(boot, tenure));
-}
+inline Boot reader_of(Boot boot, node::Term term) { return term == 0 ? boot : boot_from(mix(boot, term)); }
 
-/// Upper node, to a server's first shard, which answers with a Present. It also sends one to a site that
+/// Upper node, to each server's first shard, which answers with a Present. It also sends one to a site that
 /// it would take without most servers, which answers in kind if its upper node is silent.
 struct Pulse {
   static constexpr std::uint8_t kType = 171;

@@ -4,12 +4,16 @@
 #include <cmath>
 #include <numbers>
 
-#include "protocol/site_time.h"
-
 namespace ranpool::protocol {
 namespace {
 
 constexpr Nanos kCopyHop = micros(40);
+
+// What one core needs for a full carrier of four antennas in a fading channel (journal/equalised-layers.md).
+Nanos time_to_equalise(const Settings& settings) {
+  constexpr Nanos kForEachLayer = micros(150);
+  return settings.phy.combine_at_radio ? kForEachLayer * settings.ul_layers : 0;
+}
 
 Nanos percent(Nanos span, int share) { return std::max<Nanos>(span, 0) * share / 100; }
 

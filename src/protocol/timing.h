@@ -48,26 +48,6 @@ struct Timing {
   Nanos down;       ///< a server this silent no longer counts as a holder
 };
 
-/// After how many slots an upper node takes another node for silent. A server that serves greets it every
-/// 50 ms, and a site reports every 2 ms.
-struct Silence {
-  /// Nothing waits for it any longer, and it is told nothing more.
-  static constexpr Slot kServer = slot_at(millis(100));
-  /// It no longer counts towards the majority on which leases are renewed.
-  static constexpr Slot kServerForLeases = slot_at(millis(160));
-  /// If all servers are, the node's own link is the likely cause.
-  static constexpr Slot kAllServers = slot_at(millis(200));
-  /// One that this boot has heard is no witness any more, which may page.
-  static constexpr Slot kWitness = slot_at(millis(250));
-
-  /// Its run may have ended. That is shorter than an operator takes to drain and restart a server.
-  static constexpr Slot kSiteIsAway = slot_at(millis(20));
-  /// Nothing waits for it any longer. One that is removed while it runs has as long to drain.
-  static constexpr Slot kSiteIsGone = slot_at(millis(100));
-  /// It holds up no drain. A shorter silence may be a stall, and its ledger waits as long before it pages.
-  static constexpr Slot kSiteIsAbsent = slot_at(millis(1000));
-};
-
 /// The tree of servers that deals out the link has this many to a dealer, and so this many tiers.
 inline constexpr int kDealingFanOut = 8;
 constexpr int dealing_tiers(int servers) {

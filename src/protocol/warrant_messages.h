@@ -11,13 +11,13 @@ namespace ranpool::protocol {
 /// withdraws that number by going on to the next, an odd one. A server lets no ACK rest on it for a site
 /// whose number is below the highest that it knows.
 ///
-/// Site, after a PlanHeader: its own, if that is not 0 or it is leaving. Server, in answer to a LeaseGrant:
-/// the highest that it knows.
+/// Site, after a PlanHeader: its own, if that is not 0 or it is leaving. Server, in answer to a Permit: the
+/// highest that it knows.
 struct Warrant {
   static constexpr std::uint8_t kType = 145;
   using Number = std::uint32_t;
-  /// A server's *lease*: it serves a site for only this long after it has last had a LeaseRenewal, or read
-  /// the store. So a withdrawal takes hold even beyond a cut, and sooner than a doubt pages.
+  /// A server's *lease*: it serves a site for only this long after it has last had a Renewal, or read the
+  /// store. So a withdrawal takes hold even beyond a cut, and sooner than a doubt pages.
   static constexpr Nanos kLease = millis(900);
   static constexpr Number kNone = 1;
   static constexpr bool is_held(Number number) { return number % 2 == 0; }
@@ -27,9 +27,9 @@ struct Warrant {
   constexpr auto fields() { return std::tie(site, number, map); }
 };
 
-/// Upper node: the ledger's warrant. The ledger no longer takes any other boot of the server for a witness,
+/// Upper node: the ledger's warrant. The ledger no longer takes any other start of the server for a witness,
 /// so this one may serve the site.
-struct LeaseGrant {
+struct Permit {
   static constexpr std::uint8_t kType = 161;
   std::uint16_t site = 0;
   Warrant::Number number = 0;
@@ -40,7 +40,7 @@ struct LeaseGrant {
 
 /// Upper node: it serves the site, and either hears most servers or has read in the store that no other has
 /// it. Nothing else that an upper node says renews a lease.
-struct LeaseRenewal {
+struct Renewal {
   static constexpr std::uint8_t kType = 162;
   static constexpr Nanos kPeriod = millis(100);
   /// How old that knowledge may be.

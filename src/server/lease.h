@@ -9,7 +9,7 @@
 namespace ranpool::server {
 
 /// Whether an ACK of a site may rest on this shard now. The store must have entered its folder, and the
-/// site's ledger or the store must have recorded this boot, so that no other passes for the witness of its
+/// site's ledger or the store must have recorded this start, so that no other passes for the witness of its
 /// blocks. And it must be in touch with either, so that it would have learnt of a withdrawal: see
 /// protocol::Warrant::kLease.
 class Lease {
@@ -22,17 +22,17 @@ class Lease {
   void tick();
   /// After that, for each new read of the store.
   void on_stored(const node::KnownMap::Warrants& stored);
-  /// Returns whether it is for this boot.
-  bool on_lease_grant(const protocol::LeaseGrant& grant);
-  void on_lease_renewal(int site) { sites_[site].renewed = now_; }
+  /// Returns whether it is for this start.
+  bool on_permit(const protocol::Permit& permit);
+  void on_renewal(int site) { sites_[site].renewed = now_; }
 
   bool covers(int site) const;
-  /// Whether this boot is young, and does not cover all sites yet.
-  bool is_joining() const { return is_joining_ || own_.ranked.life != context_.host.life(); }
+  /// Whether this start is young, and does not cover all sites yet.
+  bool is_joining() const { return is_joining_ || own_.start.life != context_.host.life(); }
 
  private:
   struct OfSite {
-    Life granted = 0;
+    Life permitted = 0;
     Nanos renewed = kLongAgo;
     bool has_turn = false;  ///< in the store. One without it cannot speak for the site
   };
@@ -43,7 +43,7 @@ class Lease {
 
   protocol::Context& context_;
   std::vector<OfSite> sites_;
-  node::OwnBoot own_;
+  node::OwnStart own_;
   protocol::WriteRation entries_;
   Life offered_ = 0;
   Life entered_ = 0;

@@ -1,7 +1,7 @@
 #include "server/petition_desk.h"
 
+#include "fronthaul/ecpri.h"
 #include "protocol/petition_messages.h"
-#include "protocol/readers.h"
 #include "protocol/subject.h"
 
 namespace ranpool::server {
@@ -26,7 +26,10 @@ bool PetitionDesk::take(const node::Datagram& datagram) {
                                                {{text.begin(), text.end()}, context_.now, steady}, wakes);
     return true;
   };
-  if (!protocol::read_messages(datagram.messages, pass_on)) context_.count(node::Counter::bad_messages);
+  const bool is_good = fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    return type == Petition::kType && protocol::for_each_entry<Petition>(payload, pass_on);
+  });
+  if (!is_good) context_.count(node::Counter::bad_messages);
   return true;
 }
 

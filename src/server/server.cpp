@@ -10,7 +10,7 @@ int lanes_of(const protocol::Settings& settings, const protocol::Placement& plac
   if (settings.policy != protocol::Policy::kDedicated) return 1;
   int owned = 0;
   for (int site = 0; site < settings.sites; ++site) owned += placement.pair(site).owner == server ? 1 : 0;
-  return std::clamp(owned, 1, settings.cores_of(server));
+  return std::clamp(owned, 1, settings.cores_per_server);
 }
 
 /// A runtime with cores drives its parts. It can also be driven whole, on one thread.

@@ -1,7 +1,5 @@
 #include "server/sites.h"
 
-#include "protocol/groups.h"
-
 namespace ranpool::server {
 namespace {
 
@@ -24,7 +22,7 @@ Sites::Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, i
     : context_(context), peers_(peers), relayer_(relayer), by_index_(context.settings.sites), lanes_(lanes) {
   const protocol::Settings& settings = context.settings;
   for (int index = 0, next_lane = 0; index < settings.sites; ++index) {
-    const protocol::Pair pair = placement().pair(index, std::max(context.group_of(index), 0));
+    const protocol::Pair pair = placement().pair(index);
     const int lane = pair.owner == context.self ? next_lane++ : index;
     if (pair.has(context.self)) add(index, lane);
   }
@@ -32,7 +30,7 @@ Sites::Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, i
 }
 
 Site* Sites::add(int index, int lane) {
-  if (context_.group_of(index) < 0) return nullptr;
+  if (context_.settings.shard_of_site(index) != context_.shard) return nullptr;
   sites_.push_back({index, sites_.size(), lane % lanes_, protocol::Outbox(context_, NodeId::site(index))});
   return by_index_[index] = &sites_.back();
 }
@@ -103,7 +101,7 @@ void Sites::weigh() {
   const Slot now = slot_at(context_.now);
   if (std::exchange(weighed_, now) == now) return;
   int load = 0;
-  if (protocol::is_sparse(context_.settings)) {
+  if (context_.settings.sites < context_.settings.servers) {
     for (const Site& site : sites_)
       load += site.planned + kPlanGapSlots > now ? protocol::Presence::weight(site.is_owned) : 0;
   }

@@ -30,12 +30,12 @@ void Warrants::read_map() {
   }
 }
 
-std::optional<Warrants::Number> Warrants::on_lease_grant(const protocol::LeaseGrant& grant) {
-  OfSite& its = sites_[grant.site];
-  raise(grant.site, grant.number);
-  if (grant.number == its.least && protocol::Warrant::is_held(grant.number))
-    its.held_in = std::max(its.held_in, grant.map);
-  return lease_.on_lease_grant(grant) ? std::optional(its.least) : std::nullopt;
+std::optional<Warrants::Number> Warrants::on_permit(const protocol::Permit& permit) {
+  OfSite& its = sites_[permit.site];
+  raise(permit.site, permit.number);
+  if (permit.number == its.least && protocol::Warrant::is_held(permit.number))
+    its.held_in = std::max(its.held_in, permit.map);
+  return lease_.on_permit(permit) ? std::optional(its.least) : std::nullopt;
 }
 
 }  // namespace ranpool::server

@@ -20,8 +20,8 @@ class Warrants {
 
   /// The word of the site's upper node. Returns the highest that is known now, unless it was for another
   /// start.
-  std::optional<Number> on_lease_grant(const protocol::LeaseGrant& grant);
-  void on_lease_renewal(int site) { lease_.on_lease_renewal(site); }
+  std::optional<Number> on_permit(const protocol::Permit& permit);
+  void on_renewal(int site) { lease_.on_renewal(site); }
   void raise(int site, Number number) {
     OfSite& its = sites_[site];
     if (number <= its.least) return;

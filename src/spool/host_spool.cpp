@@ -22,7 +22,7 @@ void HostSpool::restore(Log::Keep keep) {
   if (!log_ || std::ssize(keepers_) < context_.settings.shards) return;
   log_->restore(
       [this](const protocol::Copy& copy, Bytes bytes) {
-        Entry* entry = keepers_[context_.settings.shard_of_user(copy.block.user)](copy, bytes);
+        Entry* entry = keepers_[context_.settings.shard_of_site(copy.attempt.site)](copy, bytes);
         if (entry != nullptr) entry->is_hosts = true;
         return entry;
       },

@@ -23,13 +23,8 @@ struct DownlinkBlock {
   std::uint8_t layers = 1;
   /// If set, the fields of the short form are not read.
   const phy::Pdsch* pdsch = nullptr;
-  /// Of the short form, for blocks that share PRBs: see phy::ShortPdsch.
-  std::uint8_t first_layer = 0;
-  bool double_symbol = false;
 
-  phy::ShortPdsch short_form() const {
-    return {user, first_prb, prbs, mcs, layers, first_layer, double_symbol};
-  }
+  phy::ShortPdsch short_form() const { return {user, first_prb, prbs, mcs, layers}; }
 };
 
 /// One of the users that take a place in turn.

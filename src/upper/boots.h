@@ -5,7 +5,7 @@
 #include "protocol/boot_tag.h"
 #include "protocol/context.h"
 #include "protocol/ledger_messages.h"
-#include "upper/ledger/lines.h"
+#include "upper/lines.h"
 
 namespace ranpool::upper {
 
@@ -93,7 +93,7 @@ class Boots {
   Slot since_a_restart() const { return now_ - restarted_; }
   /// Drained or out, so that it may be stopped at any time.
   bool is_idle(int server) const { return servers_[server].is_idle; }
-  /// In slots.
+  /// In slots. A server that serves greets each upper node every 50 ms.
   Slot silence_of(int server) const { return now_ - servers_[server].heard; }
   bool is_serving(int server) const { return servers_[server].is_serving; }
   /// The last that the server has told of.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "upper/ledger/lines.h"
+#include "upper/lines.h"
 
 namespace ranpool::upper {
 

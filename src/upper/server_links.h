@@ -22,18 +22,8 @@ class ServerLinks {
     }
   }
 
-  /// For messages about a group. The server gets a datagram at the next flush, even if nothing is added.
-  protocol::Outbox& to(NodeId server, int site, int group) {
-    return to_shard(server, settings_.shard_of(site, group));
-  }
-  protocol::Outbox& about(UserId user, NodeId server) {
-    return to_shard(server, settings_.shard_of_user(user));
-  }
-  /// For what each shard that has a group of the site must know.
-  template <typename Message>
-  void tell_groups(NodeId server, int site, const Message& message) {
-    for (int group = settings_.groups_of(site); group-- > 0;) to(server, site, group).add(message);
-  }
+  /// For messages about the site. The server gets a datagram at the next flush, even if nothing is added.
+  protocol::Outbox& to(NodeId server, int site) { return to_shard(server, settings_.shard_of_site(site)); }
   protocol::Outbox& to_shard(NodeId server, int shard) {
     Link& link = link_to(server, shard);
     if (!std::exchange(link.used, true)) used_.push_back(&link);

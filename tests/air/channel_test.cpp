@@ -3,8 +3,8 @@
 #include <cmath>
 #include <set>
 
+#include "nr/modulation/constellation.h"
 #include "rig/air/uplink.h"
-#include "support/constellation.h"
 #include "support/every_target.h"
 #include "support/phy_link.h"
 

@@ -26,7 +26,7 @@ class Response {
     const std::vector<nr::Iq> silence(samples_.size());
     fade({propagation, 2, mix(user, 1), kAmplitude},
          phy::make_pusch({0, numerology}, slot, 0, {first_prb, kPrbs}),
-         {{grid.data(), nr::grid_elements(kPrbs)}}, silence.data(), samples_.data(), kRow);
+         {{grid.data(), nr::grid_elements(kPrbs)}}, silence.data(), samples_.data());
   }
   Wide at(int symbol, int subcarrier, int antenna = 0) const {
     const nr::Iq sample = samples_[(antenna * nr::kGridSymbols + symbol) * kRow + subcarrier];

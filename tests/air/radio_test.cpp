@@ -4,14 +4,14 @@
 
 #include "phy/link_curve.h"
 #include "phy/pdsch_digest.h"
-#include "site/signal/ofdm.h"
+#include "ru/signal/ofdm.h"
 #include "support/phy_link.h"
 
 namespace ranpool::rig {
 namespace {
 
 TEST(Ofdm, ASubcarrierIsAToneWithACyclicPrefix) {
-  site::Ofdm ofdm(273);
+  ru::Ofdm ofdm(273);
   ASSERT_EQ(ofdm.slot_samples(), 61440);
   ofdm.clear_grid();
   ofdm.grid(100)[ofdm.stride() + 5] = 64;
@@ -29,7 +29,7 @@ TEST(Ofdm, ASubcarrierIsAToneWithACyclicPrefix) {
 }
 
 TEST(Ofdm, At15KilohertzEachHalfOfASlotBeginsWithALongerPrefix) {
-  site::Ofdm ofdm(106);
+  ru::Ofdm ofdm(106);
   ASSERT_EQ(ofdm.slot_samples(), 30720);
   ofdm.clear_grid();
   ofdm.grid(0)[7 * ofdm.stride()] = 64;
@@ -56,17 +56,12 @@ TEST(Downlink, WhatIsHeardOnTheAirIsWhatWasEncoded) {
         AirConfig{.phy = {}, .prbs = 51, .time_samples = true}, AirConfig{.phy = {.modelled = true}}}) {
     PhyLink link(config);
     std::vector<std::vector<std::uint8_t>> buffers;
-    std::vector<site::DownlinkSection> sections;
+    std::vector<ru::DownlinkSection> sections;
     std::uint64_t expected = 0;
     phy::SecondEncoder encoder(config.phy);
     const auto rest = static_cast<std::uint16_t>(config.prbs - 30);
-    for (const phy::ShortPdsch form : {phy::ShortPdsch{0, 0, 1, 3},
-                                       {1, 1, 20, 27, 4},
-                                       {2, 23, 7, 8, 2},
-                                       {3, 30, rest, 15},
-                                       {4, 30, 9, 20, 2, 2},
-                                       {5, 21, 2, 20, 4, 0, true},
-                                       {6, 21, 2, 20, 4, 12, true}}) {
+    for (const phy::ShortPdsch form :
+         {phy::ShortPdsch{0, 0, 1, 3}, {1, 1, 20, 27, 4}, {2, 23, 7, 8, 2}, {3, 30, rest, 15}}) {
       auto& [pdsch, bits] = sections.emplace_back();
       phy::expand(form, 0, 1, 0, pdsch);
       std::vector<std::uint8_t> block(pdsch.pdu.tb_size);

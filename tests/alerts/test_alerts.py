@@ -34,12 +34,6 @@ HEALTHY: Series = {
 STOPPED: Series = {"acked_total": 0, "delivered_total": 0}
 # These add up all nodes. Other faults are played side by side, which is quicker.
 OF_THE_POOL = {"ServerSick", "MissingDeadlines", "PlansUnanswered", "DeliveryStalled", "Refusing"}
-OF_THE_POOL |= {"PairsInOneOffice"}
-# The alerts that wake a person. All others are tickets.
-ABOUT_DATA = """DataLost BlocksMissing UsersWaiting LossNotRuledOut LedgerBehind SitesCannotMove AwaitsInit
-    ThirdCopyDoesNotDecode SingleCopy SpoolBehind KeptMemoryFull"""
-ABOUT_SERVICE = """NodeDown SiteUnserved SiteJoining CellDecodesNothing MissingDeadlines PlansUnanswered
-    DownlinkBlank DownlinkNotSubmitted DeliveryStalled"""
 
 # The alerts that each fault raises, and no others.
 FAULTS: list[tuple[str, Series]] = [
@@ -63,7 +57,6 @@ FAULTS: list[tuple[str, Series]] = [
     ("KeptMemoryFull", {"attempts_not_kept_total": 10}),
     ("ThirdCopyDoesNotDecode", {"recalls_failed_total": 10}),
     ("ServerSick", {"sick_server": 4}),
-    ("PairsInOneOffice", {"pairs_in_one_office": 1}),
     ("NodeDown", {"up": 0}),
     ("NetworkFault", {"narrow_paths": 1}),
     ("SingleCopy", {"code_blocks_decoded_total": 0}),
@@ -117,17 +110,17 @@ def values(name: str, fault: Series, scrape_s: int, ends_s: int) -> str:
 
 def case(faults: list[tuple[str, Series]], scrape_s: int, ends_s: int = ENDS_S) -> dict[str, object]:
     """Each fault has a node of its own."""
-    pages = {*ABOUT_DATA.split(), *ABOUT_SERVICE.split()}
     raised = [
-        f'{{alertname="Ranpool{name}", severity="{"page" if name in pages else "ticket"}"'
-        + ("}" if name in OF_THE_POOL else f', node="{node}"}}')
+        f'{{alertname="Ranpool{name}"}}'
+        if name in OF_THE_POOL
+        else f'{{alertname="Ranpool{name}", node="{node}"}}'
         for node, (alerts, _) in enumerate(faults)
         for name in alerts.split()
     ]
 
     def firing(expression: str, at_s: int, alerts: list[str]) -> dict[str, object]:
         return {
-            "expr": f"group by (alertname, severity, node) ({expression})",
+            "expr": f"group by (alertname, node) ({expression})",
             "eval_time": f"{at_s}s",
             "exp_samples": [{"labels": labels, "value": 1} for labels in alerts],
         }
@@ -169,25 +162,6 @@ class Alerts(unittest.TestCase):
     def test_each_alert_has_a_fault(self) -> None:
         raised = {name for alerts, _ in FAULTS for name in alerts.split()}
         self.assertEqual(raised, set(re.findall(r"alert: Ranpool(\w+)", RULES.read_text())))
-
-    def test_the_manual_lists_each_alert_under_its_kind(self) -> None:
-        _, *sections = (ROOT / "docs" / "alerts.md").read_text().split("\n## ")
-        data, service, tickets = (set(re.findall(r"`Ranpool(\w+)`", section)) for section in sections)
-        self.assertEqual((data, service), (set(ABOUT_DATA.split()), set(ABOUT_SERVICE.split())))
-        self.assertEqual(tickets, set(re.findall(r"alert: Ranpool(\w+)", RULES.read_text())) - data - service)
-
-    def test_a_node_that_is_down_pages_unless_it_is_a_server(self) -> None:
-        severities = {"server-1": "ticket", "site-1": "page", "upper-1": "page"}
-        down = [{"series": f'up{{job="ranpool", member="{node}"}}', "values": "0x9"} for node in severities]
-        firing = {
-            "expr": 'group by (member, severity) (ALERTS{alertstate="firing"})',
-            "eval_time": "1m",
-            "exp_samples": [
-                {"labels": f'{{member="{node}", severity="{severity}"}}', "value": 1}
-                for node, severity in severities.items()
-            ],
-        }
-        self.play([{"interval": "15s", "input_series": down, "promql_expr_test": [firing]}], 15)
 
     def test_a_lasting_fault_raises_its_alerts_until_it_ends(self) -> None:
         alone = [fault for fault in FAULTS if not fault[0] or OF_THE_POOL & set(fault[0].split())]

@@ -5,8 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "launch/child.h"
 #include "live/system.h"
+#include "rig/launch/child.h"
 #include "support/memory_application.h"
 #include "support/temp_dir.h"
 

@@ -1,4 +1,4 @@
-#include "sizing/capacity/capacity.h"
+#include "rig/capacity/capacity.h"
 
 #include <gtest/gtest.h>
 

@@ -7,7 +7,7 @@ duration_s: 0.022
 sites: 32
 carriers_per_site: 6
 carrier: {antennas: 1}
-pool: {largest_group: site, servers: 3, cores_per_server: 4, uppers: 1}
+pool: {servers: 3, cores_per_server: 4, uppers: 1}
 fronthaul: {gbps: 100, distance_km: 30, mtu: 1500}
 spool: {mb: off}
 traffic: {site_skew: 0, snr_db: [15, 28]}

@@ -8,7 +8,7 @@ sites: 15
 carriers_per_site: 12
 carrier: {prbs: 162}
 harq: {deadline_us: 3000}
-pool: {largest_group: site, servers: 3, cores_per_server: 9, uppers: 1}
+pool: {servers: 3, cores_per_server: 9, uppers: 1}
 fronthaul: {gbps: 74.3, distance_km: 1, mtu: 1500}
 traffic: {uplink_load: 0.01, downlink_load: 0.15, site_skew: 1.2, small_share: 0.05}
 simulation: {phy: modelled}

@@ -5,7 +5,7 @@
 seed: 73100374
 duration_s: 0.05
 carrier: {prbs: 162, users: 16, antennas: 4, scs_khz: 15, ul_layers: 4, dl_layers: 4, block_check: crc, tdd: DDDSU}
-pool: {largest_group: site, servers: 3, cores_per_server: 2, uppers: 2}
+pool: {servers: 3, cores_per_server: 2, uppers: 2}
 decoder: {kind: tunable, us_per_block: 0.675}
 fronthaul: {gbps: 427.6, distance_km: 15, mtu: 2444}
 traffic: {small_share: 0.5, snr_db: [5, 28]}

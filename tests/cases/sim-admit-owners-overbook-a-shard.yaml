@@ -238,7 +238,7 @@ cells: |
   "site-19",273,4,1,0.011745250034243232,0.023490500068486464,15,FDD,4,4,pool
   "site-19",273,2,1,0.011745250034243232,0.011745250034243232,30,FDD,2,4,crc
 carrier: {users: 4, antennas: 4, scs_khz: 15, ul_layers: 4, dl_layers: 4, block_check: crc, tdd: DSUUU}
-pool: {largest_group: site, servers: 3, cores_per_server: 3, uppers: 1}
+pool: {servers: 3, cores_per_server: 3, uppers: 1}
 decoder: {kind: tunable, us_per_block: 0.525}
 fronthaul: {gbps: 1297.2, distance_km: 1, mtu: 7552}
 cells_read: {site: "site", prbs: "prbs", antennas: "antennas", fibre_km: "fibre_km", ul_prb_util: "ul_prb_util", dl_prb_util: "dl_prb_util", scs_khz: "scs_khz", duplex: "duplex", ul_layers: "ul_layers", dl_layers: "dl_layers", block_check: "block_check"}

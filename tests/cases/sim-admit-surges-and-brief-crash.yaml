@@ -7,7 +7,7 @@ duration_s: 0.05
 sites: 39
 carriers_per_site: 6
 carrier: {antennas: 4}
-pool: {largest_group: site, servers: 3, cores_per_server: 3, uppers: 1}
+pool: {servers: 3, cores_per_server: 3, uppers: 1}
 fronthaul: {gbps: 191, distance_km: 30}
 traffic: {site_skew: 0, snr_db: [15, 28]}
 simulation: {phy: modelled}

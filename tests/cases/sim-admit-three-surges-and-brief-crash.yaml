@@ -6,7 +6,7 @@ seed: 141500410
 duration_s: 0.03
 sites: 2
 carriers_per_site: 5
-pool: {servers: 3, cores_per_server: 36, largest_group: site}
+pool: {servers: 3, cores_per_server: 36}
 decoder: {kind: tunable, us_per_block: 289.3}
 fronthaul: {gbps: 17.1, mtu: 39711}
 simulation: {phy: modelled}

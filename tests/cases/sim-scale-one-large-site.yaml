@@ -10,7 +10,7 @@ carriers_per_site: 12
 carrier: {antennas: 4, tdd: DDDSU}
 simulation: {phy: modelled}
 traffic: {uplink_load: 0.01, downlink_load: 0.01, snr_db: [20, 28], small_share: 0.02}
-pool: {largest_group: site, servers: 3, cores_per_server: 32, port_gbps: 800}
+pool: {servers: 3, cores_per_server: 32, port_gbps: 800}
 fronthaul: {gbps: 800, site_gbps: 400, buffer_kb: 16384}
 events:
   - {at_s: 0.005, do: surge, sites: 0, uplink_load: 0.2, downlink_load: 0.6}

@@ -10,7 +10,7 @@ carriers_per_site: 8
 carrier: {antennas: 4, tdd: DDDSU}
 simulation: {phy: modelled}
 traffic: {uplink_load: 0.03, downlink_load: 0.15, snr_db: [2, 22]}
-pool: {largest_group: site, servers: 3, cores_per_server: 16, uppers: 1, port_gbps: 800}
+pool: {servers: 3, cores_per_server: 16, uppers: 1, port_gbps: 800}
 fronthaul: {gbps: 800, site_gbps: 100, buffer_kb: 16384, transport: dpdk}
 events:
   - {at_s: 0.02, do: surge, sites: 0-1, uplink_load: 0.15, downlink_load: 0.45}

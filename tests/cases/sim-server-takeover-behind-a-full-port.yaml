@@ -1,4 +1,5 @@
 # A TDD surge queues at the survivors' ports, and the dead server's last heartbeats wait in that queue.
+# open bug: T3
 # seeds: 1 to 8
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.refused_prb_share >= 0.35

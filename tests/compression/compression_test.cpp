@@ -7,7 +7,6 @@
 #include "compression/bfp.h"
 #include "compression/modulation.h"
 #include "support/every_target.h"
-#include "support/expanded_modulation.h"
 
 namespace ranpool::compression {
 namespace {

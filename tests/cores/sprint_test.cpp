@@ -1,11 +1,11 @@
 #include <gtest/gtest.h>
 
-#include "cores/promised_work.h"
+#include "cores/ledger.h"
 
 namespace ranpool::cores {
 namespace {
 
-constexpr PromisedWork::Window kWindow{
+constexpr Ledger::Window kWindow{
     .early = kSlotTime, .usual = micros(1000), .whole = micros(1200), .unsold = micros(400)};
 constexpr double kCores = 2;
 constexpr Slot kLead = 4;
@@ -17,9 +17,9 @@ const Rhythm tdd = {0, 0, 0, 0, 1};
 /// Ideal cores, whose fullest slot is the last of every five.
 class Pool {
  public:
-  explicit Pool(const Rhythm& rhythm, Nanos deferral = 0) : promised(books_, rhythm) {
+  explicit Pool(const Rhythm& rhythm, Nanos deferral = 0) : ledger(books_, rhythm) {
     window_.deferral = deferral;
-    promised.advance(0, {kCores, kCores}, window_, 0);
+    ledger.advance(0, {kCores, kCores}, window_, 0);
   }
 
   /// Returns what the last of these periods admitted.
@@ -27,14 +27,14 @@ class Pool {
     Nanos work = 0;
     while (periods-- > 0) {
       const Slot slot = present_ + kLead;
-      promised.add_asked(slot, asked);
-      promised.expect(slot, {.partner = kPartner}, partners);
-      promised.look_at(slot);
-      for (work = 0; work < asked && promised.try_add({.work = kSmall, .tokens = tokens});) work += kSmall;
+      ledger.add_asked(slot, asked);
+      ledger.expect(slot, {.partner = kPartner}, partners);
+      ledger.look_at(slot);
+      for (work = 0; work < asked && ledger.try_add({.work = kSmall, .tokens = tokens});) work += kSmall;
       do {
-        promised.advance(++present_, {kCores, kCores}, window_, 0);
+        ledger.advance(++present_, {kCores, kCores}, window_, 0);
         // DDDSU hands none in while the samples come.
-        if (present_ % 5 != kLead) promised.add_downlink(present_, encoding, 1, true);
+        if (present_ % 5 != kLead) ledger.add_downlink(present_, encoding, 1, true);
       } while (present_ % 5 != 0);
     }
     return work;
@@ -42,11 +42,11 @@ class Pool {
 
  private:
   Accounts books_{16, 2};
-  PromisedWork::Window window_ = kWindow;
+  Ledger::Window window_ = kWindow;
   Slot present_ = 0;
 
  public:
-  PromisedWork promised;
+  Ledger ledger;
   Nanos partners = 0;
   Nanos encoding = 0;
 };
@@ -63,7 +63,7 @@ TEST(Sprint, ALastingLoadGetsTheTimeThatIsKeptForErrors) {
 TEST(Sprint, ALightLoadEarnsNone) {
   Pool pool(tdd);
   pool.play(500, micros(500));
-  EXPECT_EQ(pool.promised.sprint(kLead).usual, 0);
+  EXPECT_EQ(pool.ledger.sprint(kLead).usual, 0);
 }
 
 TEST(Sprint, ASiteWithoutTokensHasNoPartInIt) {
@@ -93,7 +93,7 @@ TEST(Sprint, NeedsARestAfterTheWindow) {
   const auto sprint_of = [](const Rhythm& rhythm) {
     Pool pool(rhythm);
     pool.play(200, kPlenty);
-    return pool.promised.sprint(kLead).usual;
+    return pool.ledger.sprint(kLead).usual;
   };
   EXPECT_EQ(sprint_of({1}), 0) << "FDD";
   EXPECT_EQ(sprint_of({0, 0, 0, 1, 1}), 0) << "two uplink slots in five";

@@ -256,7 +256,7 @@ class RolledBack : public WholePool {
   }
   /// From now on its devices send other bytes under the same numbers.
   void send_other_bytes() {
-    cell.on_air = [](const site::PlannedBlock& block, fake::Block& bytes, double& /*snr_db*/) {
+    cell.on_air = [](const ru::PlannedBlock& block, fake::Block& bytes, double& /*snr_db*/) {
       bytes.front() ^= 1;
       protocol::write_block_check(block.pusch.user, block.seq, bytes);
     };

@@ -36,23 +36,6 @@ TEST_F(ConfirmedRolls, ADrainWaitsForASiteThatLacksTheNewRoll) {
   EXPECT_FALSE(awaits_site());
 }
 
-TEST_F(ConfirmedRolls, ASiteThatCannotMoveIsNotLeftInItsStall) {
-  // The site has no other second server, though the servers have a third.
-  const auto from_or_to = [](const fake::Packet& packet, NodeId to, NodeId node) {
-    return to == node || packet.envelope.from == node;
-  };
-  bool is_stalled = false;
-  stage.passes = [&](const fake::Packet& packet, NodeId to) {
-    return !from_or_to(packet, to, kSite) || (!is_stalled && !from_or_to(packet, to, NodeId::server(2)));
-  };
-  ASSERT_FALSE(drains_within(millis(200)));
-  is_stalled = true;
-  stage.run_for(millis(60));
-  is_stalled = false;
-  EXPECT_FALSE(drains_within(millis(100)));
-  send(2);
-}
-
 TEST_F(ConfirmedRolls, ADrainEndsWhileTheSiteIsDown) {
   stage.kill(kSite);
   EXPECT_TRUE(drains_within(millis(120)));
@@ -90,7 +73,7 @@ TEST_F(ConfirmedRolls, ASiteThatCrashesAfterADrainKeepsItsWarrant) {
   stage.kill(kSite);
   show_map(kUpper, {1, {{kServer, {.is_drained = true}}}});
   stage.run_for(millis(300));
-  EXPECT_TRUE(protocol::Warrant::is_held(stage.sent<protocol::LeaseGrant>().back().number));
+  EXPECT_TRUE(protocol::Warrant::is_held(stage.sent<protocol::Permit>().back().number));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // The site's samples are a block's last copy, so they must be there, and decode, for every ACK.
 #include "custody/whole_pool.h"
-#include "site/kept_samples.h"
+#include "ru/kept_samples.h"
 
 namespace ranpool::custody {
 namespace {
@@ -14,7 +14,7 @@ class LastCopy : public WholePool {
  protected:
   explicit LastCopy(const protocol::Settings& settings = fake::small_pool()) : WholePool(settings) {
     stage.logging = false;
-    cell.on_air = [this](const site::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
+    cell.on_air = [this](const ru::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
       if (faded.contains(block.pusch.user)) snr_db = -20;
     };
   }
@@ -23,7 +23,7 @@ class LastCopy : public WholePool {
   void attempt(const std::vector<UserId>& users, int number, int prbs = 4) {
     Slot slot = slot_at(stage.now()) + 4;
     for (const UserId user : users) {
-      site::PlannedBlock& block = cell.add(slot++, user, cell.mark(user), prbs);
+      ru::PlannedBlock& block = cell.add(slot++, user, cell.mark(user), prbs);
       fake::set_transmission(block, number % phy::kMaxTransmissions);
       block.waited = number > 0 ? 1 : 0;
     }
@@ -82,7 +82,7 @@ TEST_F(LastCopy, CodeBlocksOfAnotherBlockDoNotSpoilIt) {
     cell.on_air = {};
     attempt({kUser}, 0, 100);
     stage.passes = {};
-    cell.on_air = [level](const site::PlannedBlock& /*block*/, fake::Block& bytes, double& snr_db) {
+    cell.on_air = [level](const ru::PlannedBlock& /*block*/, fake::Block& bytes, double& snr_db) {
       for (std::uint8_t& byte : bytes) ++byte;
       snr_db = 8 + 0.1 * level;
     };
@@ -237,10 +237,9 @@ TEST_F(LargeMemory, AnIndexOfManyBlocksLeavesRoomForNewOnesAndForRecovery) {
   stage.kill(kSite);
   {
     fake::Host host;
-    protocol::Context context(stage.settings, kSite, host, site::KeptSamples::arena_bytes(cell.kept.size()),
-                              0);
-    site::KeptMemory memory(stage.settings, cell.kept);
-    site::KeptSamples kept(context, memory);
+    protocol::Context context(stage.settings, kSite, host, ru::KeptSamples::arena_bytes(cell.kept.size()), 0);
+    ru::KeptMemory memory(stage.settings, cell.kept);
+    ru::KeptSamples kept(context, memory);
     for (UserId user = kUser + 1; user < 1024; ++user) {
       for (Seq seq = 0; seq < 270; ++seq)
         ASSERT_TRUE(

@@ -56,7 +56,7 @@ TEST_F(LeasesOfFourServers, AreRenewedByAnUpperNodeThatHearsHalfOnlyWhileItReads
   stage.run_for(millis(20));
   EXPECT_TRUE(always_gets_acks(false));
   stage.has_store = false;
-  stage.run_for(protocol::Warrant::kLease + protocol::LeaseRenewal::kOldest);
+  stage.run_for(protocol::Warrant::kLease + protocol::Renewal::kOldest);
   EXPECT_FALSE(gets_an_ack());
   cut_off({servers[3]});
   stage.run_for(millis(60));
@@ -74,8 +74,7 @@ TEST_F(Leases, NoAckRestsOnAFolderThatTheStoreHasNotEntered) {
 
 TEST_F(Leases, AreNotRenewedByAStoreThatHasNoTurnOfTheSite) {
   stage.kill(kUpper);
-  for (const NodeId server : servers)
-    stage.host(server).known_map().learn_warrants({{{}, node::RankedBoots{}}});
+  for (const NodeId server : servers) stage.host(server).known_map().learn_warrants({{{}, node::Starts{}}});
   EXPECT_FALSE(always_gets_acks(true));
 }
 
@@ -109,13 +108,13 @@ TEST_F(Leases, EndWithoutBothAndBeginAgainWithEither) {
 TEST_F(Leases, TwoHostsOfAServerDoNotFloodTheStore) {
   node::KnownMap& known = stage.host(servers[0]).known_map();
   int entries = 0;
-  node::RankedBoot rival{7, 0};
+  node::Start rival{7, 0};
   for (int round = 0; round < 100; ++round) {
-    if (const node::RankedBoot own = known.own_boot().ranked; own.life > rival.life) {
+    if (const node::Start own = known.own_start().start; own.life > rival.life) {
       ++entries;
       rival.life = own.life + 1;
     }
-    known.learn_warrants(node::KnownMap::Warrants{{}, node::RankedBoots{{0, rival}}});
+    known.learn_warrants(node::KnownMap::Warrants{{}, node::Starts{{0, rival}}});
     stage.run_for(millis(2));
   }
   EXPECT_EQ(entries, protocol::WriteRation::kBurst);

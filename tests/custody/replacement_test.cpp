@@ -82,13 +82,13 @@ class Fencing : public Replacement {
       known.date_warrants(kLongAgo);
       return;
     }
-    if (const node::RankedBoot own = known.own_boot().ranked; own.life > starts_[server.index()].life)
+    if (const node::Start own = known.own_start().start; own.life > starts_[server.index()].life)
       starts_[server.index()] = own;
     known.learn_warrants(node::KnownMap::Warrants{{{0, stage.turns[0].warrant}}, starts_});
     known.date_warrants(known.warrants_asked());
   }
 
-  node::RankedBoots starts_;
+  node::Starts starts_;
 };
 
 TEST_F(Fencing, AReplacedSiteIsRememberedByAServerThatRestarts) {

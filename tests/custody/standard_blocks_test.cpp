@@ -20,7 +20,7 @@ protocol::Settings with_crc_only() {
 class StandardBlocks : public WholePool {
  protected:
   StandardBlocks() : WholePool(with_crc_only()) {
-    cell.on_air = [this](const site::PlannedBlock& /*block*/, fake::Block& bytes, double& /*snr_db*/) {
+    cell.on_air = [this](const ru::PlannedBlock& /*block*/, fake::Block& bytes, double& /*snr_db*/) {
       bytes.back() ^= flipped;
       aired.push_back(bytes);
     };

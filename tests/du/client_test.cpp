@@ -130,7 +130,7 @@ TEST(Harq, AUeThatLeavesIsForgottenOnceItsSoftStateHasGone) {
   EXPECT_EQ(du.try_once(du.grant_again()), Status::kOk) << "it is decoded alone";
 }
 
-TEST(Harq, AFifthTransmissionIsCombinedWithTheOthers) {
+TEST(Harq, AFifthTransmissionIsCombinedWithTheFirstThree) {
   StagedDu du;
   EXPECT_EQ(du.try_once(du.grant(), kWeak), Status::kCrcFailed);
   for (const int rv : {2, 3, 1})
@@ -416,7 +416,9 @@ TEST(Rules, ABadPuschIsAnsweredWithItsCauseAndTheOthersGoOn) {
       {"nr_of_symbols", [](PuschPdu& pdu) { pdu.nr_of_symbols = INT_MAX; }},
       {"overlap", [](PuschPdu& pdu) { pdu.rb_start = 4; }},
       {"another PUSCH", [](PuschPdu& pdu) { pdu.rnti = 0x4601; }},
-      {"nr_of_layers", [](PuschPdu& pdu) { pdu.nr_of_layers = 2; }}};
+      {"nr_of_layers", [](PuschPdu& pdu) { pdu.nr_of_layers = 2; }},
+      {"not been answered, and the pool serves no PUSCH repetition",
+       [](PuschPdu& pdu) { pdu.rnti = 0x4601, pdu.new_data = false, ++pdu.slot; }}};
   StagedDu du;
   for (const auto& [reason, make] : mistakes) {
     const auto good = du.send(du.grant());
@@ -517,7 +519,7 @@ TEST(Pdschs, ABlankSlotDoesNotHoldUpTheBitsOfTheNext) {
   Downlink downlink(layout);
   const std::vector<std::uint8_t> block(pdsch_at(0, 0).tb_size);
   for (const Slot slot : {20, 21, 22}) {
-    downlink.add(std::make_shared<Downlink::Block>(layout, pdsch_at(slot, 0), block.data()), 0);
+    downlink.add(std::make_shared<Downlink::Block>(pdsch_at(slot, 0), block.data()), 0);
     downlink.submit(0, slot);
   }
   downlink.on_encoded(0, 21, std::vector<fapi::PdschPdu>(1));

@@ -1,4 +1,5 @@
 #include "du/staged_du.h"
+#include "support/open_bug.h"
 
 namespace ranpool::du {
 namespace {
@@ -12,10 +13,10 @@ bool passes(int transmissions, float snr_db) {
   return status == Status::kOk;
 }
 
-// H1151
 TEST(Harq, EightTransmissionsNeedLessSignalThanFour) {
   float snr_db = 5;
   while (snr_db > -20 && passes(4, snr_db)) snr_db -= 0.5F;
+  const test::OpenBug open_bug("H1151");
   // They have 3 dB more energy.
   EXPECT_TRUE(passes(8, snr_db - 1)) << snr_db;
 }

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "api/du/exchange.h"
-#include "api/ends/own_site.h"
+#include "daemon/ends/own_site.h"
 #include "nr/modulation/aligned_vector.h"
 #include "support/memory_application.h"
 #include "support/stage.h"
@@ -89,46 +89,6 @@ class StagedDu final : Listener, fake::MemoryApplication {
     sent_[handles_ + 1] = block;
     return tell(pdu);
   }
-  /// New blocks of one slot, whose layers all arrive on one grid, each by a random path.
-  std::vector<std::uint64_t> send_together(const std::vector<PuschPdu>& pdus, float snr_db) {
-    const std::size_t row = cell().prbs * kSubcarriersPerPrb;
-    const auto normal = [&](float size) {
-      std::normal_distribution<float> part(0, size / std::sqrt(2.0F));
-      return std::complex<float>{part(random_), part(random_)};
-    };
-    const auto for_each_element = [&](const PuschPdu& pdu, const auto& visit) {
-      const std::size_t width = pdu.rb_size * kSubcarriersPerPrb;
-      for (std::size_t at = 0; at < cell().antennas * kSymbolsPerSlot * width; ++at)
-        visit(at, at / width * row + pdu.rb_start * kSubcarriersPerPrb + at % width, kSymbolsPerSlot * width);
-    };
-    constexpr float kLevel = 0.3F;
-    std::vector<std::complex<float>> grid(cell().antennas * kSymbolsPerSlot * row);
-    for (auto& value : grid) value = normal(2048 * kLevel * std::pow(10.0F, -snr_db / 20));
-    std::vector<std::uint64_t> handles;
-    for (const PuschPdu& pdu : pdus) {
-      std::vector<std::uint8_t>& block = sent_[handles_ + 1];
-      while (std::ssize(block) < pdu.tb_size) block.push_back(static_cast<std::uint8_t>(random_()));
-      const std::vector<Iq> layers = modulate_pusch(cell(), pdu, block);
-      for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
-        std::complex<float> gain;
-        for_each_element(pdu, [&](std::size_t own, std::size_t at, std::size_t size) {
-          if (own % size == 0) gain = normal(kLevel);
-          const Iq sent = layers[layer * size + own % size];
-          grid[at] += gain * std::complex<float>(sent.i, sent.q);
-        });
-      }
-      handles.push_back(tell(pdu));
-    }
-    for (const PuschPdu& pdu : pdus) {
-      std::vector<Iq> samples;
-      for_each_element(pdu, [&](std::size_t /*own*/, std::size_t at, std::size_t /*size*/) {
-        samples.push_back(
-            {static_cast<std::int16_t>(grid[at].real()), static_cast<std::int16_t>(grid[at].imag())});
-      });
-      on_air_.emplace(cell().start_of(pdu.slot + 1).count(), std::pair(pdu, samples));
-    }
-    return handles;
-  }
   std::uint64_t send(PdschPdu pdu, const std::vector<std::uint8_t>& block) {
     pdu.handle = ++handles_;
     exchange.pdsch(pdu, block.data());
@@ -141,13 +101,7 @@ class StagedDu final : Listener, fake::MemoryApplication {
       for (; !on_air_.empty() && on_air_.begin()->first <= stage.now(); on_air_.erase(on_air_.begin())) {
         const auto& [pdu, grid] = on_air_.begin()->second;
         const std::size_t row = pdu.rb_size * kSubcarriersPerPrb;
-        const Samples samples{grid.data(), kSymbolsPerSlot * row, row};
-        EXPECT_TRUE(pdu.is_equalised ? !exchange.samples(pdu, samples)
-                                     : !exchange.layers(pdu, {samples, {0}}));
-        if (!pdu.is_equalised) exchange.samples(pdu, samples);
-        if (pdu.is_equalised)
-          exchange.layers(pdu,
-                          {samples, std::vector<float>(pdu.nr_of_layers * pdu.rb_size, own_sinr_db), 120});
+        exchange.samples(pdu, {grid.data(), kSymbolsPerSlot * row, row});
       }
       stage.run_for(kStep);
     }
@@ -174,7 +128,7 @@ class StagedDu final : Listener, fake::MemoryApplication {
     std::normal_distribution<float> noise(0, 2048 / std::sqrt(2.0F) * std::pow(10.0F, -air.snr_db / 20));
     const float turn =
         -2 * std::numbers::pi_v<float> * static_cast<float>(cell().scs_khz) * air.delay_ns * 1e-6F;
-    std::vector<Iq> grid((pdu.is_equalised ? pdu.nr_of_layers : cell().antennas) * size);
+    std::vector<Iq> grid(cell().antennas * size);
     for (std::size_t at = 0; at < grid.size(); ++at) {
       std::complex<float> value;
       for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
@@ -231,8 +185,6 @@ class StagedDu final : Listener, fake::MemoryApplication {
   fake::Stage stage{layout_.settings};
   /// As when the upper node names a gap, or hands a block over in doubt.
   bool loses_bytes = false;
-  /// What the radio says of a PUSCH that it has equalised.
-  float own_sinr_db = 25;
   /// By handle.
   std::map<std::uint64_t, PuschResult> puschs;
   std::map<std::uint64_t, PdschResult> pdschs;

@@ -17,7 +17,7 @@
 #include "durable/faulty_storage.h"
 #include "durable/frames.h"
 #include "support/temp_dir.h"
-#include "upper/ledger/lines.h"
+#include "upper/lines.h"
 
 namespace ranpool {
 namespace {

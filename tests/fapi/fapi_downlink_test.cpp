@@ -1,10 +1,9 @@
-#include "api/ends/fapi_downlink.h"
+#include "daemon/ends/fapi_downlink.h"
 
 #include <gtest/gtest.h>
 
 #include "compression/modulation.h"
 #include "phy/pdsch_digest.h"
-#include "support/expanded_modulation.h"
 #include "support/reference_transmitter.h"
 
 namespace ranpool::daemon {
@@ -12,19 +11,19 @@ namespace {
 
 class FapiDownlinkTest : public testing::Test {
  protected:
-  site::DownlinkSection& add(const phy::ShortPdsch& form) {
-    site::DownlinkSection& section = sections.emplace_back();
+  ru::DownlinkSection& add(const phy::ShortPdsch& form) {
+    ru::DownlinkSection& section = sections.emplace_back();
     phy::expand(form, 3, 1, 17, section.pdsch);
     const Bytes bits = encoder_.encode(section.pdsch.pdu, block_of(section));
     section.bits = bits_.emplace_back(bits.begin(), bits.end());
     return section;
   }
-  static std::vector<std::uint8_t> block_of(const site::DownlinkSection& section) {
+  static std::vector<std::uint8_t> block_of(const ru::DownlinkSection& section) {
     std::vector<std::uint8_t> block(section.pdsch.pdu.tb_size, 0x4D);
     return block;
   }
 
-  std::vector<site::DownlinkSection> sections;
+  std::vector<ru::DownlinkSection> sections;
 
  private:
   phy::SecondEncoder encoder_{{}};
@@ -61,13 +60,6 @@ TEST_F(FapiDownlinkTest, SuchARadioGetsItsBlocksInPrbOrder) {
   FapiDownlink downlink(false);
   ASSERT_TRUE(downlink.prepare(sections));
   EXPECT_EQ(downlink.pdus().front().rb_size, 4);
-}
-
-TEST_F(FapiDownlinkTest, BlocksOnTheSamePrbsGoOnlyToARadioThatMaps) {
-  add({0, 0, 273, 27});
-  add({1, 0, 273, 27}).pdsch.pdu.scid = 1;
-  EXPECT_FALSE(FapiDownlink(false).prepare(sections));
-  EXPECT_TRUE(FapiDownlink(true).prepare(sections));
 }
 
 TEST_F(FapiDownlinkTest, OtherShapesGoOnlyToARadioThatMaps) {

@@ -1,4 +1,4 @@
-#include "api/ends/fapi_mac.h"
+#include "daemon/ends/fapi_mac.h"
 
 #include <gmock/gmock.h>
 
@@ -70,7 +70,7 @@ class OwnMac : public testing::Test {
     mac = std::make_unique<FapiMac>(deployment, 0, state, log, counters, site, has_served);
     mac->set_barred(false);
   }
-  std::vector<site::PlannedBlock> plan(std::vector<PuschPdu> request) {
+  std::vector<ru::PlannedBlock> plan(std::vector<PuschPdu> request) {
     site.request = std::move(request);
     const auto blocks = mac->plan(++slot);
     return {blocks.begin(), blocks.end()};
@@ -82,8 +82,8 @@ class OwnMac : public testing::Test {
     mac->on_vacancy(3, first, slot + deployment.settings.downlink_lead_slots + 2);
     idle(deployment.settings.downlink_lead_slots + 2);
   }
-  site::PlannedBlock send(Seq seq) { return plan({{3, seq, 0, 10, 9}}).at(0); }
-  void end(const site::PlannedBlock& block, End how) const {
+  ru::PlannedBlock send(Seq seq) { return plan({{3, seq, 0, 10, 9}}).at(0); }
+  void end(const ru::PlannedBlock& block, End how) const {
     mac->on_outcome(block, {.end = how, .t = slot_end(block.pusch.slot) + micros(600), .server = {}});
   }
 
@@ -113,21 +113,6 @@ TEST_F(OwnMac, TheMarkWaitsForAHole) {
   EXPECT_EQ(counters.get(node::Counter::verdicts_by_750us), 2);
   EXPECT_TRUE(site.ues->release(3));
   EXPECT_THAT(mac->departures(), ElementsAre(3));
-}
-
-TEST_F(OwnMac, ShortPdusSharePrbsByTheirFirstLayersAndComeBackAsTheyWent) {
-  deployment.settings.phy = {.antennas = 32, .combine_at_radio = true};
-  deployment.settings.ul_layers = 8;
-  const auto from = [](UserId ue, std::uint8_t first_layer, Seq seq = 0, std::uint8_t rv_index = 0) {
-    return PuschPdu{ue, seq, 0, 10, 9, rv_index, 2, {}, {}, false, first_layer, true};
-  };
-  const auto blocks = plan({from(1, 4), from(2, 0), from(3, 6), from(4, 2), from(5, 2), from(6, 7)});
-  ASSERT_EQ(blocks.size(), 4);
-  EXPECT_THAT(site.errors, ElementsAre(StartsWith("dmrs_ports must differ"), StartsWith("first_layer must")));
-  const PuschPdu back = mac->pdu_at(blocks[0].pusch);
-  EXPECT_TRUE(back.first_layer == 4 && back.double_symbol && !back.whole);
-  end(blocks[0], End::kFailed);
-  EXPECT_EQ(plan({from(1, 2, 0, 2)}).at(0).pusch.transmission, 1);
 }
 
 TEST_F(OwnMac, APduThatBreaksARuleIsNamedAndTheOthersGoOn) {

@@ -1,4 +1,4 @@
-#include "api/ends/recorded_application.h"
+#include "daemon/ends/recorded_application.h"
 
 #include <gmock/gmock.h>
 

@@ -32,16 +32,13 @@ class AckAfterDisk(FaultTest):
     def test_failing_disk_of_one_of_two_holders_stops_acks_until_it_is_mended(self) -> None:
         pool = self.serving(Pool(servers=2, settings=ON_DISK))
         for server in pool.servers:
-            # A block that was synced before, and whose ACK came late, may rightly get another.
-            pool.quiet()
-            acked = pool.site.count("pass")
             server.host.fail_disk("/spool", syncs=True)
-            pool.site.turn(load=0.3)
             pool.expect("it says that it is sick", partial(server.metric, "disk_sick"))
             pool.expect("its writes fail", partial(server.metric, "spool_errors_total"))
             self.expect_refusals(pool)
+            acked = pool.site.metric("acked_total")
             self.expect_refusals(pool)
-            self.assertEqual(pool.site.count("pass"), acked)
+            self.assertEqual(pool.site.metric("acked_total"), acked)
             server.host.fail_disk()
             pool.expect_service()
         pool.judge()

@@ -9,7 +9,7 @@ from harness import FaultTest, Pool, edit, first_seq, generation_of, now
 
 PLACES = 4
 REFUSED = 2
-# As in upper/ledger/lines.h: a span's first byte, and where its `next` is, in hexadecimal digits.
+# As in upper/lines.h: a span's first byte, and where its `next` is, in hexadecimal digits.
 SPAN, NEXT = "04", slice(60, 76)
 
 

@@ -250,7 +250,7 @@ class Apply(FaultTest):
         for pattern, text, cause in (
             ("deadline_us: 2000$", "deadline_us: 2500", "harq.deadline_us cannot change from 2000 to 2500"),
             ("servers: 4$", "servers: 2", "cannot go down to 2"),
-            ("users: 4$", "users: 3", "carrier.users cannot go down from 4 to 3"),
+            ("^carriers_per_site: 1$", "carriers_per_site: 2", "numbers its users for 1 a site"),
             ("^sites:", "sties:", "unknown key"),
         ):
             file = wanted(pool)

@@ -51,14 +51,11 @@ class ConfirmedDrains(FaultTest):
         pool = self.serving(Pool(servers=4, sites=2))
         deaf, sound = pool.sites
         sound.turn(load=0)
+        before = {server: server.metric("code_blocks_decoded_total") for server in pool.servers}
         pool.serve(200, deaf)
+        owner = max(pool.servers, key=lambda one: one.metric("code_blocks_decoded_total") - before[one])
         sound.turn(load=0.3)
         heal = pool.cut(pool.servers + pool.uppers, [deaf], one_way=True)
-        # A stall can change the pair until the site has noticed the cut.
-        unanswered = partial(deaf.metric, "refused_for_no_answer_total")
-        before = unanswered()
-        pool.until("its plans go unanswered", lambda: unanswered() > before + 20)
-        owner = pool.servers[int(deaf.metric("carrier_owner"))]
         ran = pool.command("drain", owner, "--wait", 60, check=False)
         self.assertEqual(ran.status, 0, ran.output)
         pool.stop(owner)

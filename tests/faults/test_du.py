@@ -7,8 +7,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from harness import FaultTest, Node, Pool, edit, open_bug
-from harness.growth import wanted
+from harness import FaultTest, Node, Pool, open_bug
 from harness.system import BUILD, Word
 
 CELL: dict[str, Word] = {
@@ -98,56 +97,6 @@ class Du(FaultTest):
             pool.start(server)
             pool.until(f"{server} answers", server.metrics)
             self.expect_service(pool)
-        self.assertEqual(pool.upper.metric("lost_blocks_total"), 0)
-        self.stop_and_judge(pool)
-
-    def test_divided_du_is_served_through_kills_and_its_reboot(self) -> None:
-        groups: dict[str, Word] = {"pool.largest_group": 0.1, "pool.cores_per_server": 2}
-        pool = self.configured(settings=groups | {"carriers_per_site": 2})
-
-        def expect_both_cells() -> None:
-            last = max((line.handle for line in lines_of(pool.site)), default=0)
-
-            def served() -> set[tuple[str, int]]:
-                answers = (a for a in lines_of(pool.site) if a.event.endswith("_answer") and a.handle > last)
-                return {(a.event, a.cell) for a in answers if a.rest[0] == "ok"}
-
-            pool.expect("both cells are served both ways", lambda: len(served()) == 4)
-
-        self.start(pool)
-        for server in pool.servers:
-            pool.kill(server)
-            self.expect_service(pool)
-            expect_both_cells()
-            pool.start(server)
-            pool.until(f"{server} answers", server.metrics)
-            self.expect_service(pool)
-        pool.power_off(pool.site)
-        log_of(pool.site).unlink()
-        pool.start(pool.site)
-        self.expect_service(pool)
-        expect_both_cells()
-        self.assertEqual(pool.upper.metric("lost_blocks_total"), 0)
-        self.stop_and_judge(pool)
-
-    def test_du_gains_a_band_and_users_while_another_is_served(self) -> None:
-        sheet = '"site,cell\\nroof,a\\nmast,a"'
-        pool = self.start(self.configured(2, {"cells": sheet, "carrier.users": 64}))
-        file = wanted(pool, "roof,a,52 roof,b,52 mast,a,52")
-        edit(file, "users: 64$", "users: 128")
-        pool.command("apply", file)
-        pool.expect("the DU asks for a restart", lambda: "Restart it" in pool.site.log())
-        self.expect_service(pool)
-        pool.kill(pool.site, pool.servers[0])
-        log_of(pool.site).unlink()
-        pool.start(pool.site)
-        self.expect_service(pool)
-
-        def served() -> set[tuple[str, int]]:
-            answers = (line for line in lines_of(pool.site) if line.event.endswith("_answer"))
-            return {(answer.event, answer.cell) for answer in answers if answer.rest[0] == "ok"}
-
-        pool.expect("both cells are served both ways", lambda: len(served()) == 4)
         self.assertEqual(pool.upper.metric("lost_blocks_total"), 0)
         self.stop_and_judge(pool)
 

@@ -2,9 +2,9 @@
 
 import shutil
 
-from harness import PROGRAM, FaultTest, Node, Pool, edit
+from harness import FaultTest, Node, Pool, edit
 from harness.growth import apply, expect_all_follow, join, sharing, stop_all
-from harness.system import ROOT, spawn
+from harness.system import ROOT
 
 COULD_NOT_RUN = 3
 
@@ -49,22 +49,6 @@ class FirstStart(FaultTest):
         self.init(pool)
         pool.expect_service()
         pool.judge()
-
-    def test_init_waits_on_while_an_added_upper_node_takes_a_site(self) -> None:
-        pool = self.use(sharing(Pool(sites=3, uppers=2, init=False)))
-        log = ROOT / "init.log"
-        init = spawn([PROGRAM, "pool", "init", pool.folder, "--wait", 600], log, {})
-        pool.start(*pool.servers, *pool.sites, pool.upper)
-        pool.expect("it admits the first site", lambda: "Admitted" in log.read_text())
-        pool.expect_service(50, pool.site)
-        added = pool.add_host("upper")
-        sharing(pool)
-        apply(pool)
-        join(pool, added)
-        pool.command("move", pool.site, added, "--wait", int(pool.patience_s))
-        pool.start(pool.uppers[1])
-        pool.expect("it ends", lambda: init.poll() is not None)
-        self.assertEqual(init.returncode, 0, log.read_text())
 
     def test_each_upper_node_of_a_wiped_pool_waits(self) -> None:
         pool = self.serving(Pool(sites=2, uppers=2))
@@ -121,8 +105,6 @@ class FirstStart(FaultTest):
         expect_all_follow(pool)
         pool.kill(pool.upper)
         pool.start(pool.upper)
-        # ACKs go on without it, so they do not show that it has started.
-        pool.expect("it is ready", lambda: pool.upper.get("/readyz")[0] == 200)
         pool.expect_service(50, pool.site)
         self.assertEqual(pool.upper.metric("awaits_init"), 0)
         self.assertIn("Admitted", pool.command("add", f"{site.name}={site.address}").output)

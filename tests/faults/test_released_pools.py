@@ -5,8 +5,7 @@ import shutil
 import tarfile
 import time
 
-from harness import FaultTest, Pool, edit, generation_of
-from harness.growth import expect_each_place, wanted
+from harness import FaultTest, Pool, generation_of
 from harness.system import REPOSITORY, ROOT, TIME_SCALE, run
 
 # In the stored records, all that came after the application's restore has this time, and the rest has 0.
@@ -55,9 +54,6 @@ class ReleasedPools(FaultTest):
     def test_site_that_crashed_under_071_hands_over_its_third_copies(self) -> None:
         self.play_crashed(lost="spools")
 
-    def test_site_that_crashed_under_071_keeps_its_third_copies_as_it_grows(self) -> None:
-        self.play_crashed(lost="spools", grows=True)
-
     def test_ledger_that_071_had_filled_flags_just_what_it_forgot(self) -> None:
         pool = self.use(Pool(one_host=True))
         unpack(pool, "full-ledger")
@@ -79,7 +75,7 @@ class ReleasedPools(FaultTest):
         pool.expect("its spool is confirmed", lambda: pool.servers[0].metric("held_blocks") == 0)
         self.assertEqual(pool.judge(may_be_late=True).recovered, forgotten)
 
-    def play_crashed(self, lost: str, grows: bool = False) -> None:
+    def play_crashed(self, lost: str) -> None:
         pool = self.use(Pool(one_host=True, init=False))
         unpack(pool, "crashed-pool")
         if lost == "spools":
@@ -88,15 +84,8 @@ class ReleasedPools(FaultTest):
                 name.unlink()
         else:
             pool.site.host.lose_memory()
-        if grows:
-            file = wanted(pool)
-            edit(file, "^carriers_per_site: 1$", "carriers_per_site: 2")
-            edit(file, "users: 4$", "users: 6")
-            pool.command("apply", file, on=pool.site)
         start(pool)
         pool.expect_service()
-        if grows:
-            expect_each_place(pool, pool.site, 12)
         ledger = pool.settle()
         self.assertEqual(ledger.breaches(excused_before=AFTER_THE_RESTORE), [])
         self.assertEqual(pool.pages(["ledgers_behind", "missing_blocks", "lost_blocks_total"]), [])

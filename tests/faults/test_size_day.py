@@ -49,8 +49,7 @@ class SizeDay(FaultTest):
         table(
             "hours.csv", f"site,hour,{LOADS}", (f"{s},{h},{load(s, h)}" for s, _ in cells for h in range(24))
         )
-        whole = AMPLE.replace("pool: {", "pool: {largest_group: site, ")
-        ran, _ = size(write("net.yaml", whole), "--hours", "hours.csv", "--runs", 2, "--seconds", 0.2)
+        ran, _ = size(write("net.yaml", AMPLE), "--hours", "hours.csv", "--runs", 2, "--seconds", 0.2)
         self.assertIn("One site is a limit: Arena", ran.output)
 
     def test_size_reads_hours_under_the_sheets_headings(self) -> None:

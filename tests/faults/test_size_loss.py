@@ -75,14 +75,6 @@ class SizeLoss(FaultTest):
         self.assertEqual(answer["confidence"]["held"], answer["confidence"]["runs"], ran.output)
         self.assert_survives_a_rack(answer)
 
-    def test_size_with_two_offices(self) -> None:
-        offices = "servers: 4, each_server: [{servers: 0-1, office: a}, {servers: 2-3, office: b}]"
-        net = OWN_KILL.replace("0.08\nsites: 18", "0.32\nsites: 6").replace("domains: 3", offices)
-        ran, answer = size(write("net.yaml", net), "--quick", "--server-cores", 4)
-        self.assertEqual(answer.get("survives"), "any one office", ran.output)
-        run = simulate("size/sized.yaml", "events=[{at_s: 0.01, do: kill, node: office-1}]")
-        self.assertLessEqual(run["uplink"]["refused_prb_share"], TOO_MANY_REFUSED)
-
     def assert_survives_a_rack(self, answer: dict[str, Any]) -> None:
         self.assertIn("rack", answer["survives"])
         shares = []

@@ -71,7 +71,6 @@ class SlewedClock(FaultTest):
     def test_site_slews_away_from_the_true_time(self) -> None:
         self.is_served_while_it_slews(0, BEHIND_S)
 
-    @stretched(30)
     def test_only_site_slews_to_the_true_time(self) -> None:
         pool = self.use(Pool())
         self.start_with(pool, pool.site, -BEHIND_S)

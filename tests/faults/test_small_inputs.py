@@ -106,12 +106,6 @@ class SmallInputs(FaultTest):
         self.assertFalse(Path("gone").exists())
         self.assertEqual(ranpool("upgrade", "pool", "--state", "net.yaml", check=False).status, REFUSED)
 
-    def test_run_names_the_loopback_that_is_down(self) -> None:
-        words = "run", write("net.yaml", f"duration_s: 0.01\nsites: 1\n{POOL}"), "--out", "out"
-        ran = run("unshare", "--net", PROGRAM, *words, check=False)
-        self.assertEqual(ran.status, REFUSED, ran.output)
-        self.assertIn("ip link set lo up", ran.output)
-
     def test_force_deletes_no_input(self) -> None:
         Path("out").mkdir()
         for name in "pool.yaml", "network.yaml", "alerts.yml":

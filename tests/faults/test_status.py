@@ -41,22 +41,3 @@ class Status(FaultTest):
         self.assertEqual(pool.command("status", check=False).status, COULD_NOT_RUN)
         # Only a node's folder remembers the addresses of those that have joined.
         expect_answers(pool, "servers answering 1-2", *others)
-
-    def test_status_shows_each_sites_pair_and_how_soon_its_verdicts_come(self) -> None:
-        pool = self.serving(Pool(servers=3, sites=1))
-
-        def find(pattern: str) -> re.Match[str] | None:
-            return re.search(pattern, pool.command("status").output, re.M)
-
-        def pair() -> set[str]:
-            shown = find(r"^(server-\d) owns sites 0 with (server-\d)$")
-            return set(shown.groups()) if shown else set()
-
-        before = pair()
-        self.assertEqual(len(before), 2)
-        victim = next(server for server in pool.servers if server.name in before)
-        pool.kill(victim)
-        survivors = {server.name for server in pool.servers} - {victim.name}
-        pool.expect("the status shows the two survivors as the pair", lambda: pair() == survivors)
-        latency = r"Of [1-9]\d* verdicts just now, half came within \d+ us, 99% within \d+ us, .* at site-0"
-        pool.expect("it shows the latency", lambda: find(latency) is not None)

@@ -174,11 +174,7 @@ class ThirdCopy(FaultTest):
         pool.until("the UEs fade", pool.site.has_turned)
         since, blocks = now(), len(pool.site.open_blocks())
         join_others()
-        # One that was heard may pass there, from what the first pair has. On a busy host all were heard.
-        pool.until(
-            "each fails often",
-            lambda: pool.site.count("fail", since=since) > 15 * blocks or pool.site.has_sent_all(),
-        )
+        pool.until("each fails often", lambda: pool.site.count("fail", since=since) > 15 * blocks)
         join_first()
         pool.kill(*others)
         pool.allow(0.1, pool.site.has_sent_all)

@@ -8,7 +8,7 @@
 #include "history/stream.h"
 #include "membership/map_store.h"
 #include "spool/format.h"
-#include "upper/ledger/lines.h"
+#include "upper/lines.h"
 
 namespace ranpool {
 namespace {

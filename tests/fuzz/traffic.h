@@ -12,7 +12,7 @@ inline void keep_busy(fake::Stage& stage, Slot slots) {
   const protocol::Settings& settings = stage.settings;
   for (int site = 0; site < settings.sites; ++site) {
     fake::Cell& cell = stage.cell(site);
-    cell.on_air = [](const site::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
+    cell.on_air = [](const ru::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
       if (block.pusch.user % 2 == 1) snr_db = 6;
     };
     cell.before_plan = [&cell, &settings, site](Slot slot) {
@@ -21,7 +21,7 @@ inline void keep_busy(fake::Stage& stage, Slot slots) {
         if (slot < 0 || slot % 8 != index / 2) continue;
         const auto last = std::find_if(cell.ended.rbegin(), cell.ended.rend(),
                                        [&](const auto& ended) { return ended.block.pusch.user == user; });
-        site::PlannedBlock& block = cell.add(slot, user, cell.mark(user), 1 + index % 3 / 2, 10);
+        ru::PlannedBlock& block = cell.add(slot, user, cell.mark(user), 1 + index % 3 / 2, 10);
         if (index % 3 == 0) block.pusch.pdu.nr_of_symbols = 13;
         if (last == cell.ended.rend() || last->outcome.end == history::End::kAcked) continue;
         const bool failed = last->outcome.end == history::End::kFailed;

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "protocol/boot_messages.h"
+#include "protocol/incarnation_messages.h"
 #include "support/stage.h"
 
 namespace ranpool::protocol {

@@ -37,7 +37,5 @@ class Layers(unittest.TestCase):
             self.assertLessEqual(rows[used], rows[own], f"{file} includes from {used}/")
             self.assertNotIn((used, own), uses, f"{file} includes from {used}/, which includes from {own}/")
 
-    def test_the_nodes_and_the_library_come_before_the_rig(self) -> None:
-        rows = documented_rows()
-        tools = {name for name, row in rows.items() if row >= rows["rig"]}
-        self.assertEqual(tools, {"rig", "check", "sim", "launch", "sizing", "upgrades", "cli"})
+    def test_only_the_program_includes_the_rig(self) -> None:
+        self.assertEqual({own for own, used in dependencies() if used == "rig"}, {"cli"})

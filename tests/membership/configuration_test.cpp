@@ -45,151 +45,14 @@ TEST_F(Applying, ChangesNeitherTheFingerprintNorWhereASiteIsDealt) {
   EXPECT_EQ(applied.site_name(3), "west");
 }
 
-TEST_F(Applying, CoresRatesFibresAndAntennasFollowTheStoreAndGoBack) {
-  shape = next(north + south + "east,a,51,4,30,pool\n", "servers: 3, cores_per_server: 32, port_gbps: 400");
-  EXPECT_THAT(
-      equipment_changes(shape_of(founding), shape, founding.settings),
-      testing::ElementsAre("pool.cores_per_server: from 16 to 32", "pool.port_gbps: from 100 to 400"));
-  Deployment applied = founding;
-  Configuration::parse(stored().json(), 7).lay_over(applied);
-  const protocol::Settings& settings = applied.settings;
-  EXPECT_EQ(settings.all_cores(), 96);
-  EXPECT_EQ(settings.port_gbps, 400);
-  EXPECT_EQ(settings.fibre_delay, micros(150));
-  EXPECT_EQ(settings.phy.antennas, 4);
-  EXPECT_EQ(settings.shards, founding.settings.shards);
-  EXPECT_EQ(protocol::fingerprint_of(settings), protocol::fingerprint_of(founding.settings));
-
-  shape = next(north + south + "east,a,51,4,1,pool\n");
-  EXPECT_THAT(shape.equipment, testing::IsEmpty());
-  stored().lay_over(applied);
-  EXPECT_EQ(settings.all_cores(), 48);
-  EXPECT_EQ(settings.port_gbps, 100);
-  EXPECT_EQ(settings.fibre_delay, micros(50));
-
-  shape.equipment["fronthaul.gbps"] = "-1";
-  EXPECT_THROW(stored().lay_over(applied), InputError);
-}
-
 TEST_F(Applying, ACellKeepsItsNumberAndANumberKeepsItsKind) {
   shape = next("north,b,51,1,10,crc\n" + south);
   EXPECT_EQ(shape.sites[0].cells[0].prbs, 0);
   EXPECT_EQ(shape.sites[0].cells[1].prbs, 51);
   EXPECT_EQ(next("north,b,51,1,10,crc\n" + south), shape);
   EXPECT_EQ(next("north,b,51,1,10,crc\nnorth,c,24,2,10,pool\n" + south).sites[0].cells[0].name, "c");
-  const Shape other_kind = next("north,b,51,1,10,crc\nnorth,c,24,2,10,crc\n" + south);
-  EXPECT_EQ(other_kind.sites[0].cells[0].prbs, 0);
-  EXPECT_EQ(other_kind.sites[0].cells.at(2).name, "c");
-}
-
-TEST_F(Applying, ASiteHasNumbersForTwelveCarriers) {
-  std::string rows = "north,b,106,1,10,crc\n";
-  for (int cell = 0; cell < 10; ++cell) rows += "north,n" + std::to_string(cell) + ",51,1,10,crc\n";
-  shape = next(rows + south);
-  EXPECT_EQ(shape.sites[0].cells.size(), 12);
-  EXPECT_THAT([&] { next(rows + "north,z,51,1,10,crc\n" + south); },
-              ThrowsMessage<InputError>(HasSubstr("would need numbers for 13 carriers")));
-}
-
-TEST_F(Applying, NoNumberChangesItsMeaningAsSitesGainCarriersAndUsers) {
-  std::map<UserId, std::pair<int, int>> meanings;
-  const auto apply = [&](const std::string& rows, int users) {
-    Deployment wanted = with_rows(rows);
-    wanted.settings.users_per_carrier = users;
-    const Shape last = std::exchange(shape, next_shape(shape, founding, wanted));
-    require_descent(last, shape);
-    ASSERT_EQ(Configuration::parse(stored().json(), 7).shape, shape);
-    Deployment applied = founding;
-    stored().lay_over(applied);
-    ASSERT_EQ(shape_of(applied), shape);
-    const protocol::Settings& settings = applied.settings;
-    ASSERT_EQ(protocol::fingerprint_of(settings), protocol::fingerprint_of(founding.settings));
-    std::map<UserId, std::pair<int, int>> now;
-    for (int site = 0; site < settings.sites; ++site) {
-      for (int cell = 0; cell < std::ssize(shape.sites[site].cells); ++cell) {
-        const CarrierId id = settings.carrier_id(site, cell);
-        ASSERT_EQ(settings.carrier(id), shape.sites[site].cells[cell]);
-        ASSERT_EQ(applied.cell_name(id), shape.sites[site].cells[cell].name);
-        ASSERT_EQ(std::ssize(settings.numbering().users_of(id)), users);
-        for (const UserId user : settings.numbering().users_of(id)) {
-          ASSERT_TRUE(now.try_emplace(user, site, cell).second) << user;
-          ASSERT_EQ(settings.carrier_of(user), id);
-          ASSERT_EQ(settings.site_of_user(user), site);
-          ASSERT_EQ(settings.places_of(site).user(settings.places_of(site).of(user)), user);
-          ASSERT_FALSE(settings.places_of(site + 1).has(user));
-        }
-      }
-    }
-    EXPECT_TRUE(std::ranges::includes(now, meanings));
-    meanings = now;
-  };
-  const std::string band = "north,c,24,1,10,pool\n";
-  const std::string two_more = "south,b,51,1,5,pool\nsouth,c,51,1,5,pool\n";
-  apply(north + south, 64);
-  apply(north + band + south, 64);
-  apply(north + band + south, 100);
-  apply(north + band + south + two_more + "east,a,51,1,5,pool\n", 100);
-  apply(north + band + south + two_more + "east,a,51,1,5,pool\n", 4096);
-  EXPECT_THAT([&] { next(north + band + south + two_more + "east,a,51,1,5,pool\n"); },
-              ThrowsMessage<InputError>(HasSubstr("carrier.users cannot go down from 4096 to 64")));
-}
-
-TEST_F(Applying, AVersionThatGaveTheSameNumbersToOtherUsersIsNoDescendant) {
-  Deployment more_users = with_rows(north + "north,c,24,1,10,pool\n" + south);
-  const Shape with_band = next_shape(shape, founding, more_users);
-  more_users.settings.users_per_carrier = 128;
-  EXPECT_THAT([&] { require_descent(with_band, next_shape(shape, founding, more_users)); },
-              ThrowsMessage<InputError>(HasSubstr("other numbers for its users")));
-}
-
-TEST_F(Applying, OfficesAreDeclaredUnderLoadAndOnlyANewServerGetsARack) {
-  const std::string offices = "{servers: 0-1, office: east}, {servers: 2-3, office: west}";
-  shape = next(north + south, "servers: 4, each_server: [" + offices + ", {servers: 2-3, rack: a}]");
-  Deployment applied = founding;
-  Configuration::parse(stored().json(), 7).lay_over(applied);
-  EXPECT_TRUE(applied.settings.span_offices(NodeId::server(1), NodeId::server(2)));
-  EXPECT_FALSE(applied.settings.apart(NodeId::server(2), NodeId::server(3)));
-  EXPECT_EQ(protocol::fingerprint_of(applied.settings), protocol::fingerprint_of(founding.settings));
-  EXPECT_THAT(
-      [&] { next(north + south, "servers: 4, each_server: [" + offices + ", {servers: 0-3, rack: a}]"); },
-      ThrowsMessage<InputError>(HasSubstr("server-0 and server-1 would share a rack")));
-}
-
-TEST(ApplyingToDomains, TheyMayBecomeOfficesAndNothingElse) {
-  const auto with = [](const std::string& pool) {
-    return with_rows("n,a,51,1,5,pool\n", "servers: 4" + pool);
-  };
-  const Deployment founding = with(", domains: 2");
-  const auto next = [&](const std::string& pool) {
-    return next_shape(shape_of(founding), founding, with(pool));
-  };
-  const Configuration stored{7, 1, base_of(founding.settings), next(", offices: 2"), "pool", "network"};
-  Deployment applied = founding;
-  Configuration::parse(stored.json(), 7).lay_over(applied);
-  EXPECT_TRUE(applied.settings.apart(NodeId::server(0), NodeId::server(2)));
-  EXPECT_EQ(protocol::fingerprint_of(applied.settings), protocol::fingerprint_of(founding.settings));
-  for (const char* other : {"", ", offices: 3", ", domains: 4, offices: 2"})
-    EXPECT_THAT([&] { next(other); }, ThrowsMessage<InputError>(HasSubstr("under load"))) << other;
-}
-
-TEST(ApplyingToGroups, ANewCellIsOneMoreAndNoOtherMoves) {
-  const std::string pool = "servers: 3, largest_group: 1";
-  const std::string rows =
-      "n,a,51,1,5,pool\nn,b,273,1,5,pool\ns,a,51,1,5,pool\ns,b,51,1,5,pool\ns,c,51,1,5,pool\n";
-  const Deployment founding = with_rows(rows, pool);
-  const Shape first = shape_of(founding);
-  EXPECT_THAT(first.sites[0].groups, testing::ElementsAre(1, 0));
-  EXPECT_THAT(first.sites[1].groups, testing::IsEmpty());
-
-  const Shape next = next_shape(first, founding, with_rows(rows + "n,c,273,1,5,pool\n", pool));
-  const Configuration stored{7, 1, base_of(founding.settings), next, "pool", "network"};
-  Deployment applied = founding;
-  Configuration::parse(stored.json(), 7).lay_over(applied);
-  EXPECT_THAT(applied.settings.carrier_groups, testing::ElementsAre(1, 0, 2));
-  EXPECT_EQ(applied.settings.site_shards, founding.settings.site_shards);
-  EXPECT_EQ(protocol::fingerprint_of(applied.settings), protocol::fingerprint_of(founding.settings));
-  // Such is the pool.yaml of an earlier release.
-  EXPECT_THAT(with_rows(rows).settings.carrier_groups, testing::IsEmpty());
+  EXPECT_THAT([&] { next("north,b,51,1,10,crc\nnorth,c,24,2,10,crc\n" + south); },
+              ThrowsMessage<InputError>(HasSubstr("would need numbers for 3 carriers")));
 }
 
 TEST_F(Applying, IsRefusedWithItsCause) {
@@ -197,7 +60,8 @@ TEST_F(Applying, IsRefusedWithItsCause) {
            {north, "cannot go down to 1"},
            {south + north, "has had another number"},
            {north + "south,a,51,1,5,crc\n", "can change only its width"},
-           {north + south + "east,a,51,1,300,pool\n", "the fibre allows"}})
+           {north + south + "east,a,51,4,5,pool\n", "more antennas"},
+           {north + south + "east,a,51,1,11,pool\n", "a longer fibre"}})
     EXPECT_THAT([&] { next(refusal.first); }, ThrowsMessage<InputError>(HasSubstr(refusal.second)));
   EXPECT_THAT([&] { next(north + south, "servers: 3, shards: 1"); },
               ThrowsMessage<InputError>(HasSubstr("pool.shards cannot change from 2 to 1")));

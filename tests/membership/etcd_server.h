@@ -7,8 +7,8 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "launch/child.h"
 #include "membership/etcd_store.h"
+#include "rig/launch/child.h"
 #include "support/loopback.h"
 #include "support/temp_dir.h"
 

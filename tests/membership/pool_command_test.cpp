@@ -1,10 +1,10 @@
 // The program itself, as an operator uses it.
 #include <fcntl.h>
 
-#include "check/run_facts.h"
-#include "launch/deployment.h"
-#include "launch/run_memory.h"
 #include "membership/etcd_server.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/run_memory.h"
 #include "rig/operate/by_hand.h"
 
 namespace ranpool::rig {

@@ -157,7 +157,7 @@ TEST_P(TurnsTest, AFolderWithNoIdIsNewAtEachStart) {
     Player server(settings, folder, kServer, 0, true);
     server.hear_and_look();
     EXPECT_FALSE(server.known_map.is_folder_entered());
-    server.known_map.note_own_boot({{life, life}});
+    server.known_map.note_own_start({{life, life}});
     server.hear_and_look();
     EXPECT_TRUE(server.known_map.is_folder_entered());
   }
@@ -176,10 +176,10 @@ TEST_P(TurnsTest, AStoreThatNoUpperNodeUsesEntersNoServerWhichSaysSo) {
 TEST_P(TurnsTest, AHostWhoseClockIsBehindStillReplacesAnother) {
   take_a_turn();
   Player old(settings, folder, kServer, 1);
-  old.known_map.note_own_boot({{1, 9}});
+  old.known_map.note_own_start({{1, 9}});
   old.hear_and_look();
   Player fresh(settings, folder, kServer, 2);
-  fresh.known_map.note_own_boot({{2, 1}});
+  fresh.known_map.note_own_start({{2, 1}});
   fresh.hear_and_look();
   EXPECT_TRUE(old.is_retired());
   EXPECT_FALSE(fresh.is_retired());
@@ -188,9 +188,9 @@ TEST_P(TurnsTest, AHostWhoseClockIsBehindStillReplacesAnother) {
 TEST(TurnBookTest, AnAdvanceOutranksEveryStartAlsoOneThatTheStoreNeverHad) {
   const protocol::Settings settings;
   TurnBook book;
-  book.servers[0].ranked = {7, 5'000'000};
+  book.servers[0].start = {7, 5'000'000};
   book.outrank_starts(2, std::chrono::seconds(1000));
-  const node::RankedBoots starts = TurnBook(settings, book.json(settings)).boots();
+  const node::Starts starts = TurnBook(settings, book.json(settings)).starts();
   EXPECT_TRUE(starts.at(0).outranks({7, 5'000'003}));
   EXPECT_TRUE(starts.at(1).outranks({8, 1003}));
 }
@@ -199,9 +199,9 @@ TEST_P(TurnsTest, AServerThatCrashesInALoopEntersItsStartOnlyIfItMust) {
   take_a_turn();
   const auto is_entered = [&](Life life, bool is_awaited) {
     Player server(settings, folder, NodeId::server(0), 1);
-    server.known_map.note_own_boot({{life, life}, is_awaited});
+    server.known_map.note_own_start({{life, life}, is_awaited});
     server.hear_and_look();
-    return server.known_map.warrants()->boots == node::RankedBoots{{0, {life, life}}};
+    return server.known_map.warrants()->starts == node::Starts{{0, {life, life}}};
   };
   int entries = 0;
   for (Life life = 1; life < 25; ++life) entries += is_entered(life, false) ? 1 : 0;

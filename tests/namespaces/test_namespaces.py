@@ -237,8 +237,7 @@ class ReceiveOffload1500(Pool):
             f"--set fronthaul.mtu={self.mtu} --set pool.cores_per_server=4 --set pool.shards=4 "
             "--set carriers_per_site=1 --set traffic.uplink_load=0.05 --set traffic.downlink_load=0.05"
         )
-        # Promise 5, but for its limit on the slots that the host makes the rig late in.
-        self.assertGreaterEqual(report["uplink"]["on_time_share_pool"], 0.999)
+        self.assertTrue(report["promises"]["on_time"])
         packets = json.loads(run("ip -n server-1 -s -j link show eth0"))[0]["stats64"]["rx"]["packets"]
         self.assertLess(kernel_counters("server-1", "Udp")["InDatagrams"], 0.98 * packets, "none was joined")
 

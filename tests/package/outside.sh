@@ -18,8 +18,7 @@ expect 2 'numbered 0 to 191' ranpool run outside --out no --set traffic.file=sen
 # path is longer than a socket's address can be. Time is stretched, so that the run outlasts the receivers' syncs,
 # and a stall of the host makes no slot late.
 pool=$(printf 'pool%.0s' {1..30})
-"$here/../support/but_for_the_host.py" ranpool run outside --out "$pool" --outside upper-0 --set traffic.file=sent \
-  --set duration_s=0.6 --set time_scale=200 \
+ranpool run outside --out "$pool" --outside upper-0 --set traffic.file=sent --set duration_s=0.6 --set time_scale=200 \
   --set 'events.1={at_s: 0.06, do: kill, node: site-0, for_s: 0.02}' >summary &
 run=$!
 expect 137 'starting at byte 0' $receive "$pool" received 20000

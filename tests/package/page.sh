@@ -4,6 +4,7 @@
 # and "# exits 1" after a command expects that status. A comment before a block changes how it is run:
 #   <!-- test: as written -->    shortens nothing
 #   <!-- test: add OPTIONS -->   shortens with those
+#   <!-- test: slowed N -->      makes each time_scale, --start-in and sleep N times as long, against a host's stalls
 #   <!-- test: skip, REASON -->  only checks its options against --help
 # shellcheck source=tests/package/common.sh
 source "$(dirname "$0")/common.sh"
@@ -42,6 +43,9 @@ translate() {
   done
 }
 
+# slowed N
+slowed() { N=$1 perl -pe 's/(time_scale=|--start-in |\bsleep )(\d+)/$1 . $2 * $ENV{N}/ge'; }
+
 # take_block MARK TEXT
 take_block() {
   if [[ $1 == skip* || $2 =~ $beyond ]]; then
@@ -52,6 +56,7 @@ take_block() {
   case $1 in
     '') echo 'export SHORTEN=auto' ;;
     'as written') echo 'export SHORTEN=' ;;
+    'slowed '*) echo 'export SHORTEN=' && set -- "$1" "$(slowed "${1#slowed }" <<<"$2")" ;;
     'add '*) printf 'export SHORTEN=%q\n' "${1#add }" ;;
     *) fail "$page: unknown mark '$1'" ;;
   esac

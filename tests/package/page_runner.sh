@@ -16,5 +16,5 @@ page 1 FAILED '<!-- test: as written -->' 'ranpool scenario small  # exits 1'
 page 0 'not run' '<!-- test: skip, long -->' 'false; ranpool run small --out x'
 page 1 'no option --outt' '<!-- test: skip, long -->' 'ranpool run small --outt x'
 page 1 'no such command' '<!-- test: skip, long -->' 'build/ranpool rnu small'
-page 0 'time_scale: 200' '' 'ranpool configure small --out pool --set time_scale=20 && cat pool/network.yaml'
+page 0 'time_scale: 60' '<!-- test: slowed 3 -->' 'ranpool scenario small --set time_scale=20'
 page 1 'unknown mark' '<!-- test: later -->' true

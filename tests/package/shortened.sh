@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Stands in for the program while page.sh runs a page. SHORTEN holds the options to add, or "auto".
-# shellcheck disable=SC2154 # prefix and here are exported by common.sh
+# shellcheck disable=SC2154 # prefix is exported by common.sh
 set -euo pipefail
 
 arguments=("$@")
@@ -29,7 +29,6 @@ else
       sites=$("$prefix/bin/ranpool" scenario "$2" | awk '/^sites:/ { print $2 }')
       ((sites <= 12)) || arguments+=(--set sites=12 --set pool.servers=4 --set 'events=[]')
       ;;
-    configure) [[ $* != *time_scale=* ]] || shorten_to 0.03 ;;
     simulate) shorten_to 0.03 ;;
     # Shorter runs of so few sites are decided by the 2 ms for which a crash refuses uplink.
     size) arguments+=(--runs 2 --seconds 1 --set sites=3 --set traffic.small_share=1) ;;
@@ -42,9 +41,8 @@ else
 fi
 # A page expects status 0, which one late slot of a short run turns into 1. So time is stretched until the
 # host can stall for about 0.2 s.
-if [[ (${1:-} == run || (${1:-} == configure && $* == *time_scale=*)) && " $* " != *" --help "* ]]; then
+if [[ ${1:-} == run && " $* " != *" --help "* ]]; then
   [[ " ${arguments[*]} " == *" duration_s=0.03 "* ]] && scale=200 || scale=100
   arguments+=(--set "time_scale=$scale")
 fi
-[[ ! ${1:-} =~ ^(run|check)$ ]] || exec "$here/../support/but_for_the_host.py" "$prefix/bin/ranpool" "${arguments[@]}"
 exec "$prefix/bin/ranpool" "${arguments[@]}"

@@ -10,10 +10,10 @@
 #include <numbers>
 #include <random>
 
+#include "nr/modulation/constellation.h"
 #include "phy/tables.h"
 #include "phy/transmitter.h"
 #include "support/command.h"
-#include "support/constellation.h"
 #include "support/shake128.h"
 
 namespace ranpool::phy {

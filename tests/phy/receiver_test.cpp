@@ -3,10 +3,10 @@
 #include <numbers>
 
 #include "compression/bfp.h"
+#include "nr/modulation/constellation.h"
 #include "phy/link_curve.h"
 #include "phy/transmitter.h"
 #include "rig/air/channel.h"
-#include "support/constellation.h"
 #include "support/every_target.h"
 #include "support/phy_link.h"
 #include "support/reference_curve.h"

@@ -11,7 +11,7 @@ foreach(source IN LISTS sources)
   endif()
 endforeach()
 target_compile_definitions(ranpool_planted PRIVATE RANPOOL_PLANTS_BUGS=true)
-target_link_libraries(ranpool_planted PUBLIC ranpool::site ranpool::server ranpool::upper)
+target_link_libraries(ranpool_planted PUBLIC ranpool::ru ranpool::server ranpool::upper)
 # Lint reads each file once, as the product has it.
 set_target_properties(ranpool_planted PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 

@@ -21,69 +21,67 @@ Settings pool_of(const std::vector<Carrier>& carriers, const std::string& patter
           .phy = {}};
 }
 
-/// In microseconds, of ticks that want the link for so long after an idle one.
-std::vector<Nanos> lengths(const Settings& settings, const std::vector<int>& wanted) {
+Nanos micros_of(const DownlinkWindows& windows, Slot tick) { return windows.spread(tick).length / micros(1); }
+
+std::array<Nanos, 3> first_three(const Settings& settings) {
   const DownlinkWindows windows(settings);
-  std::vector<Nanos> lengths;
-  DownlinkWindow window = windows.plain();
-  for (const int time : wanted) {
-    window = windows.within(windows.room_after(window), micros(time));
-    lengths.push_back(window.length / micros(1));
-  }
-  return lengths;
+  return {micros_of(windows, 0), micros_of(windows, 1), micros_of(windows, 2)};
 }
 
-using Lengths = std::vector<Nanos>;
-
-TEST(DownlinkWindows, WhicheverTickIsFullestRunsOnAsFarAsTheLeadReaches) {
-  const Settings tdd = pool_of({kTdd}, "DDDSU");
-  EXPECT_EQ(lengths(tdd, {2000, 2000, 2000, 0, 2000}), (Lengths{907, 500, 500, 92, 907}));
-  EXPECT_EQ(lengths(tdd, {630, 630, 630}), (Lengths{630, 630, 630}));
-  EXPECT_EQ(lengths(tdd, {100, 100, 900}), (Lengths{500, 500, 900}));
-  EXPECT_EQ(lengths(pool_of({kTdd}, "DDDSU", 5), {1200, 640, 640}), (Lengths{1200, 640, 640}));
+TEST(DownlinkWindows, ARunOfTicksSharesTheIdleTimeThatTheLeadReachesAndItsFirstHasMost) {
+  EXPECT_EQ(first_three(pool_of({kTdd}, "DDDSU")), (std::array<Nanos, 3>{756, 504, 504}));
+  EXPECT_EQ(first_three(pool_of({kTdd}, "DDDSU", 5)), (std::array<Nanos, 3>{1071, 714, 714}));
 }
 
-TEST(DownlinkWindows, SoDoThoseOf15KilohertzAndOfMixedCarriers) {
-  EXPECT_EQ(lengths(pool_of({kSlowFdd}, ""), {900, 0, 900}), (Lengths{900, 100, 900}));
-  EXPECT_EQ(lengths(pool_of({kTdd, kFdd}, "DDDSU"), {900, 500, 500, 50, 450}),
-            (Lengths{900, 500, 500, 100, 500}));
+TEST(DownlinkWindows, ASlotAt15KilohertzRunsIntoItsSecondTick) {
+  EXPECT_EQ(micros_of(DownlinkWindows(pool_of({kSlowFdd}, "")), 0), 765);
+  EXPECT_EQ(micros_of(DownlinkWindows(pool_of({kSlowFdd}, "", 5)), 0), 1000);
+}
+
+TEST(DownlinkWindows, FullTicksTakeTimeFromThoseOfASmallFddCarrier) {
+  const DownlinkWindows windows(pool_of({kTdd, kFdd}, "DDDSU"));
+  EXPECT_GT(micros_of(windows, 0), 700);
+  for (const Slot tick : {1, 2}) EXPECT_GT(micros_of(windows, tick), 500);
+  for (const Slot tick : {3, 4}) EXPECT_GE(micros_of(windows, tick), 250);
 }
 
 TEST(DownlinkWindows, ArePlainWhereEveryTickIsAlike) {
-  const Settings fdd = pool_of({kFdd, kFdd}, "", 5);
-  EXPECT_EQ(lengths(fdd, {0, 900, 900}), (Lengths{500, 500, 500}));
-  EXPECT_EQ(DownlinkWindows(fdd).encoded_by(7), DownlinkWindows(fdd).plain().start);
+  const DownlinkWindows windows(pool_of({kFdd, kFdd}, "", 5));
+  EXPECT_EQ(windows.spread(7), windows.plain());
+  EXPECT_EQ(windows.encoded_by(7), windows.plain().start);
 }
 
-TEST(DownlinkWindows, ADusSpecialSlotCarriesDownlink) {
+TEST(DownlinkWindows, ADusSpecialSlotHasOneOfItsOwn) {
   Settings settings = pool_of({kTdd}, "DDDSU");
   settings.dus = true;
-  EXPECT_TRUE(DownlinkWindows(settings).carries(3));
-  EXPECT_FALSE(DownlinkWindows(settings).carries(4));
+  const DownlinkWindows windows(settings);
+  EXPECT_LE(windows.spread(2).end(), kSlotTime + windows.spread(3).start);
+  EXPECT_GE(windows.spread(3).length, kSlotTime);
 }
 
-TEST(DownlinkWindows, NeverOverlapAndEndBeforeTheGate) {
+TEST(DownlinkWindows, NeverOverlapAndEndBeforeTheStandbyCovers) {
   Random random(1);
   for (int draw = 0; draw < 2000; ++draw) {
     std::string pattern = "D";
     for (std::uint64_t more = random() % 10; more > 0; --more) pattern += "DDSU"[random() % 4];
     std::vector<Carrier> carriers(1 + random() % 3);
     for (Carrier& carrier : carriers) carrier = std::array{kTdd, kSlowTdd, kFdd, kSlowFdd}[random() % 4];
-    const Settings settings = pool_of(carriers, pattern, static_cast<int>(1 + random() % 7));
+    const Settings settings = pool_of(carriers, pattern, static_cast<int>(2 + random() % 6));
     const Timing timing(settings);
     const DownlinkWindows windows(settings);
-    DownlinkWindow before = windows.plain();
+    Nanos free_from = kLongAgo;
     for (Slot tick = -25; tick < 25; ++tick) {
-      const Nanos room = windows.room_after(before);
-      const auto wanted = static_cast<Nanos>(random() % (2 * kSlotTime));
-      const DownlinkWindow window = windows.within(room, wanted);
-      ASSERT_GE(room, windows.plain().length) << draw;
-      ASSERT_GE(window.length, std::min(wanted, room)) << draw;
-      ASSERT_GE(window.start + kSlotTime, before.end()) << draw;
+      const auto carries = [&](const Carrier& its) {
+        return its.carries(pattern, Direction::kDownlink, tick);
+      };
+      if (std::ranges::none_of(carriers, carries)) continue;
+      const DownlinkWindow window = windows.spread(tick);
+      ASSERT_GE(slot_start(tick) + window.start, free_from) << draw;
       ASSERT_GT(window.start, timing.submitted) << draw;
-      ASSERT_LT(window.end(), timing.last_downlink) << draw;
+      ASSERT_GE(window.length, kSlotTime / 2) << draw;
+      ASSERT_LT(window.end(), timing.cover_downlink) << draw;
       ASSERT_LE(windows.encoded_by(tick), timing.cover_downlink) << draw;
-      before = window;
+      free_from = slot_start(tick) + window.end();
     }
   }
 }

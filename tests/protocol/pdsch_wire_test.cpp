@@ -116,34 +116,6 @@ TEST_F(PdschWire, BlocksMayShareAPrbOrASymbolButNotBoth) {
   EXPECT_EQ(field_of(rules.add(read)), "its PRBs and symbols");
 }
 
-TEST_F(PdschWire, BlocksOnTheirOwnDmrsPortsShareUpToTheCarriersLayers) {
-  const auto form = [](int first_layer, int layers = 4, int first_prb = 0) {
-    return phy::ShortPdsch{0,   static_cast<std::uint16_t>(first_prb), 20,
-                           9,   static_cast<std::uint8_t>(layers),     static_cast<std::uint8_t>(first_layer),
-                           true};
-  };
-  settings.dl_layers = nr::kMaxDownlinkLayers;
-  DownlinkSlot rules = slot();
-  for (const int first_layer : {0, 4, 8, 12}) {
-    const auto bytes = wire_form(form(first_layer, 4, first_layer));
-    WireReader reader(bytes);
-    ASSERT_EQ(field_of(rules.read(reader, read)), "none");
-    EXPECT_FALSE(nr::find_fault(read.pdu, read.precoding));
-    EXPECT_EQ(read.precoding.first_port, first_layer);
-    EXPECT_EQ(read.pdu.scid, first_layer / 8);
-  }
-  EXPECT_EQ(field_of(rules.add(form(13, 1, 31), read)), "its PRBs and symbols");
-  EXPECT_EQ(field_of(rules.add(form(6, 4, 100), read)), "first_layer");
-  EXPECT_EQ(field_of(rules.add(form(13, 1, 32), read)), "none");
-
-  settings.dl_layers = 3;
-  DownlinkSlot fewer = slot();
-  Pdsch second = two_layers();
-  ASSERT_EQ(field_of(fewer.add(second)), "none");
-  second.pdu.dmrs_ports = {2, 3};
-  EXPECT_EQ(field_of(fewer.add(second)), "its PRBs and symbols");
-}
-
 TEST_F(PdschWire, ASlotAt15KilohertzIsNamedByItsFirstTick) {
   settings.scs_khz = 15;
   Pdsch whole = two_layers();

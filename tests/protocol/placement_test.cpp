@@ -168,21 +168,6 @@ TEST(Placement, ASmallPoolsSurvivorsHoldEvenParts) {
   }
 }
 
-TEST(Placement, ServersOwnAndStandByInProportionToTheirCores) {
-  const Settings settings{
-      .sites = 240, .servers = 4, .cores_per_server = 8, .each_server = {{.cores = 32}, {.cores = 12}}};
-  const Placement placement(settings);
-  std::array<int, 4> owned{};
-  std::array<int, 4> left_by_the_largest{};
-  for (int site = 0; site < 240; ++site) {
-    const auto [owner, standby] = placement.pair(site);
-    ++owned[owner.index()];
-    left_by_the_largest[standby.index()] += owner.index() == 0 ? 1 : 0;
-  }
-  EXPECT_EQ(owned, (std::array{128, 48, 32, 32}));
-  EXPECT_NEAR(left_by_the_largest[1], 128 * 12 / 28.0, 3);
-}
-
 TEST(Placement, EqualSitesAreDealtEvenly) {
   const Placement placement(Settings{});
   std::map<NodeId, int> owned;

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "protocol/site_time.h"
 #include "support/stage.h"
 
 namespace ranpool::protocol {
@@ -37,21 +36,6 @@ TEST(Timing, StepsComeInOrderForAnyDistanceAndDeadline) {
                                             t.cover_downlink, t.last_downlink, t.gate, Nanos{0}}));
       EXPECT_GT(slot_start(t.open_slots), t.deadline - t.submitted);
     }
-  }
-}
-
-TEST(Timing, TheSitesTimeToEqualiseComesOutOfThePoolsAndLeavesItSome) {
-  const Timing plain{Settings{}};
-  for (const auto& [layers, us] : {std::pair{1, 150}, {2, 300}, {4, 600}, {8, 600}}) {
-    Settings settings;
-    settings.phy.combine_at_radio = true;
-    settings.ul_layers = layers;
-    const Timing timing(settings);
-    EXPECT_EQ(timing.samples_ready, plain.samples_ready + micros(us));
-    EXPECT_EQ(timing.deadline, plain.deadline);
-    EXPECT_GT(timing.last_result - timing.samples_due, micros(700));
-    const Carrier full{.prbs = phy::kMaxPrbs, .antennas = 4, .ul_layers = std::min(layers, 4)};
-    EXPECT_LE(SiteTime(full, true).added, micros(us)) << "one core must do for four antennas";
   }
 }
 

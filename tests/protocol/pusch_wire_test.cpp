@@ -39,36 +39,6 @@ TEST(PuschWire, EveryShortFormIsValidAndTakesSixBytes) {
   }
 }
 
-TEST(PuschWire, AnyDmrsPortsCrossInEitherForm) {
-  for (nr::PortMask ports = 1; ports < 1U << nr::kDmrsPorts; ++ports) {
-    if (std::popcount(ports) > nr::kMaxLayers) continue;
-    nr::PuschPdu pdu =
-        phy::make_pusch(kCarrier, kSlot, kUser, {260, 13, 9, 0, std::popcount(ports), 0, true}).pdu;
-    pdu.dmrs_ports = ports;
-    for (const int scid : {0, 1}) {
-      pdu.scid = scid;
-      const CheckedPusch sent = check_pusch(kCarrier, kSlot, kUser, pdu, 0);
-      ASSERT_EQ(field_of(sent), "");
-      EXPECT_EQ(sent.pusch.pdu.ports(), ports);
-      EXPECT_TRUE(across_the_wire(sent.pusch).pusch == sent.pusch) << ports;
-    }
-  }
-  for (const nr::PortMask wrong : {0b11U, 1U << 4, 1U << 8})
-    EXPECT_EQ(field_of(changed([=](auto& pdu) { pdu.dmrs_ports = wrong; })), "dmrs_ports");
-}
-
-TEST(PuschWire, AThirdCopyOfLayersNamesUpTo64Antennas) {
-  const PuschHead head = pack(phy::make_pusch(kCarrier, kSlot, kUser, {5, 20, 9})).head;
-  for (int antennas = 1; antennas <= nr::kMaxArrayAntennas; antennas *= 2) {
-    const KeptAttempt kept{
-        kSlot, head, 5, static_cast<std::uint8_t>(antennas | KeptAttempt::kLayers | KeptAttempt::kCrcOnly)};
-    const CheckedPusch checked = unpack(Settings{}, kUser, kept, {});
-    EXPECT_EQ(field_of(checked), "");
-    EXPECT_EQ(checked.pusch.antennas, antennas);
-  }
-  EXPECT_EQ(field_of(unpack(Settings{}, kUser, KeptAttempt{kSlot, head, 5, 8}, {})), "antennas");
-}
-
 TEST(PuschWire, EachFieldCrossesByItself) {
   const std::vector<Change> changes = {
       [](auto& pdu) { pdu.rnti = 65535; },

@@ -24,13 +24,5 @@ TEST(ReleasedConfiguration, OpensWholeAndCanBeFollowed) {
   EXPECT_EQ(deployment.cell_name(1), "east");
 }
 
-// Otherwise each start would ask the store, and `pool apply --stopped` would find a change in the same file.
-TEST(ReleasedConfiguration, IsWrittenAgainAsTheSameText) {
-  const auto folder = std::filesystem::path(RANPOOL_SOURCE_DIR) / "tests/released/0.7.1/first-start";
-  const std::string text = config::read_file(folder / config::kDeploymentFile, "configuration");
-  // The store has it without its heading.
-  EXPECT_EQ(config::deployment_yaml(config::read_deployment(folder)), text.substr(text.find('\n') + 1));
-}
-
 }  // namespace
 }  // namespace ranpool::membership

@@ -2,13 +2,13 @@
 
 #include <deque>
 
-#include "check/run_facts.h"
 #include "daemon/joined.h"
 #include "live/address_book.h"
 #include "live/file_disk.h"
 #include "ops/key_files.h"
 #include "protocol/fingerprint.h"
 #include "released/released.h"
+#include "rig/check/run_facts.h"
 #include "support/stage.h"
 
 namespace ranpool::rig {

@@ -1,11 +1,11 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include "check/run_facts.h"
 #include "daemon/state/node_memory.h"
 #include "released/released.h"
-#include "site/kept_samples.h"
-#include "site/radio_unit.h"
+#include "rig/check/run_facts.h"
+#include "ru/kept_samples.h"
+#include "ru/radio_unit.h"
 #include "support/stage.h"
 
 namespace ranpool::rig {
@@ -19,8 +19,7 @@ class ReleasedThirdCopies : public Released, public testing::WithParamInterface<
  protected:
   ReleasedThirdCopies() : Released("0.7.1") {}
 
-  static void supply(fake::Stage& stage, const site::KeptSamples& kept,
-                     const site::KeptSamples::Block& block) {
+  static void supply(fake::Stage& stage, const ru::KeptSamples& kept, const ru::KeptSamples::Block& block) {
     using protocol::RecordPart;
     fake::Block record(kept.record_bytes(block));
     kept.write_record(block, record.data());
@@ -46,17 +45,17 @@ TEST_P(ReleasedThirdCopies, EachBlockThatWasNotDeliveredIsDecodedAgain) {
   const protocol::Settings settings = read_scenario(path("by-hand")).settings;
   const live::Descriptor file(open(path("by-hand/node-state").c_str(), O_RDWR | O_CLOEXEC));
   const daemon::NodeMemory state(file);
-  const MutableBytes left = state.surviving(kSite).last(site::kept_memory_bytes(settings));
-  ASSERT_TRUE(site::KeptMemory::describes_itself(settings, left));
-  site::KeptMemory memory(settings, left);
+  const MutableBytes left = state.surviving(kSite).last(ru::kept_memory_bytes(settings));
+  ASSERT_TRUE(ru::KeptMemory::describes_itself(settings, left));
+  ru::KeptMemory memory(settings, left);
   fake::Host host;
   protocol::Context context(settings, kSite, host, 1 << 20, 0);
-  site::KeptSamples kept(context, memory);
+  ru::KeptSamples kept(context, memory);
 
   fake::Stage stage(settings);
   stage.start(kServer);
   for (const auto& [user, seq, digest] : owed) {
-    const site::KeptSamples::Block* block = kept.find({user, seq});
+    const ru::KeptSamples::Block* block = kept.find({user, seq});
     ASSERT_NE(block, nullptr) << "block " << seq << " of UE " << user;
     supply(stage, kept, *block);
   }

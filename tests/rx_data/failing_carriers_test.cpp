@@ -1,10 +1,10 @@
-#include "site/failing_carriers.h"
+#include "ru/failing_carriers.h"
 
 #include <gtest/gtest.h>
 
 #include "support/stage.h"
 
-namespace ranpool::site {
+namespace ranpool::ru {
 namespace {
 
 using history::End;
@@ -75,4 +75,4 @@ TEST_F(Carriers, AreDeafOnceSeveralDevicesHaveFallenSilentTogetherAndStaySo) {
 }
 
 }  // namespace
-}  // namespace ranpool::site
+}  // namespace ranpool::ru

@@ -18,7 +18,7 @@ TEST(UpperLayers, LearnEachBlocksSlotAndSnrAlsoIfItWaitedForAnEarlierOne) {
   stage.start_all();
   stage.cell().add(20, 1, 1);
   stage.cell().add(23, 1, 0);
-  stage.cell().on_air = [](const site::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
+  stage.cell().on_air = [](const ru::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
     snr_db = block.seq == 0 ? 17 : 24.5;
   };
   stage.run_until(slot_start(30));

@@ -1,12 +1,12 @@
-#include "sim/search/search.h"
+#include "rig/search/search.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "sim/search/draw.h"
-#include "sim/search/harm.h"
-#include "sim/simulator.h"
+#include "rig/search/draw.h"
+#include "rig/search/harm.h"
+#include "rig/sim/simulator.h"
 #include "support/open_bug.h"
 
 namespace ranpool::rig::search {
@@ -159,21 +159,6 @@ TEST(Draw, MixesEveryKindOfCarrierInEveryFamily) {
     options.overrides = {"carrier.prbs=24"};
     EXPECT_EQ(schedule(1, options).settings.prbs_of(0), 24);
   }
-}
-
-TEST(RealCells, KeepThePromisesWithSpecialSlotsOffsetsAndPatternsOfTheirOwn) {
-  Options options;
-  options.real_share = 1;
-  options.schedules = 15;
-  std::set<std::tuple<bool, bool, bool>> kinds;
-  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
-    for (const protocol::Carrier& its : schedule(seed, options).settings.each_carrier)
-      kinds.emplace(its.own_pattern.empty(), its.special_slot.is_stated(), its.offset_to_carrier > 0);
-  }
-  EXPECT_EQ(kinds.size(), 8U);
-  const Result result = run(options);
-  expect_no_failure(result);
-  EXPECT_GT(result.coverage.blocks_delivered, 1000U);
 }
 
 class RandomSchedules : public testing::TestWithParam<int> {};
@@ -435,7 +420,7 @@ TEST(Search, AReplacedUpperNodeBesideTwoOfFiveServersGetsNoAckAfterAnAccept) {
 void expect_open(const char* bug, const std::string& file, const std::string& symptom, int first = 0) {
   const std::optional<Failure> failure = first_failure("open/" + file, first, 24);
   if (failure) {
-    EXPECT_THAT(failure->headline, testing::MatchesRegex(symptom));
+    EXPECT_EQ(failure->headline, symptom);
   }
   const test::OpenBug open_bug(bug);
   EXPECT_FALSE(failure);
@@ -459,28 +444,11 @@ TEST_P(ACrashInAWideSurge, MakesNoSlotLate) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ACrashInAWideSurge, testing::Range(0, 24, kWideSurges));
 
 TEST(Search, ACrashInASurgeBothWaysMakesNoSlotLate) {
-  expect_open("T2", "crash-in-a-surge-both-ways.yaml", "broke on_time( in a surge)?, with a crash", 87);
+  expect_open("T2", "crash-in-a-surge-both-ways.yaml", "broke on_time, with a crash");
 }
-
-class ACrashInASurgeBothWays : public testing::TestWithParam<int> {};
-
-TEST_P(ACrashInASurgeBothWays, MakesNoSlotLate) {
-  expect_none_fails("open/crash-in-a-surge-both-ways.yaml", GetParam(), kWideSurges);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, ACrashInASurgeBothWays, testing::Range(0, 8, kWideSurges));
 
 TEST(Search, ACrashInASurgeOfSlowBlocksMakesNoSlotLate) {
-  expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash", 22);
-}
-
-TEST(Search, ACrashInASurgeOfPairedUsersMakesNoSlotLate) {
-  expect_open("T6102", "crash-in-a-surge-of-paired-users.yaml", "broke on_time( in a surge)?, with a crash",
-              1);
-}
-
-TEST(Search, AnAddedSiteThatOnlyCrashesRaisesNoPage) {
-  expect_none_fails("added-site-crashes-with-two-servers.yaml", 0, 8);
+  expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash", 56);
 }
 
 constexpr int kSlowSurges = 2;

@@ -74,7 +74,7 @@ TEST_F(RealDecoding, AnAllZeroBlockIsNeverAcknowledged) {
 }
 
 TEST_F(RealDecoding, TheUsersNextBlockDoesNotPassForThisOne) {
-  cell.on_air = [](const site::PlannedBlock& block, fake::Block& bytes, double& /*snr_db*/) {
+  cell.on_air = [](const ru::PlannedBlock& block, fake::Block& bytes, double& /*snr_db*/) {
     bytes = fake::block_of(block.pusch.user, block.seq + 1, bytes.size());
   };
   expect_never_acknowledged();

@@ -24,7 +24,7 @@ class DownlinkShapes : public SmallPool, public testing::WithParamInterface<int>
  protected:
   DownlinkShapes() : SmallPool(real_cells(GetParam())) {
     stage.start(kUpper);
-    cell.on_transmit = [this](std::span<const site::DownlinkSection> sections) {
+    cell.on_transmit = [this](std::span<const ru::DownlinkSection> sections) {
       const auto& [carrier, slot, bits] = cell.aired.back();
       const std::span<const upper::DownlinkBlock> sent = stage.application.downlink(carrier, slot);
       ASSERT_EQ(sections.size(), sent.size());

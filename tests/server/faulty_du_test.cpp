@@ -1,5 +1,5 @@
 // What a DU that keeps no rule can do in the name of its upper node.
-#include "protocol/boot_messages.h"
+#include "protocol/incarnation_messages.h"
 #include "protocol/ledger_messages.h"
 #include "protocol/tenure_messages.h"
 #include "protocol/warrant_messages.h"
@@ -29,7 +29,7 @@ TEST_F(FaultyDu, FreesNoBlockOfAnotherSite) {
   cell.add(kSlot, kUser, 0);
   ASSERT_EQ(end_of(kSlot), history::End::kAcked);
   const protocol::Confirm confirm{{stage.run(), kUser, 0}};
-  stage.say({kFaulty}, kOwner, protocol::Tenure{.site = 0, .upper = 1, .number = 9});
+  stage.say({kFaulty}, kOwner, protocol::Tenure{.site = 0, .upper = 1, .term = 9});
   stage.say({kFaulty}, kOwner, confirm);
   EXPECT_EQ(stage.counter(kOwner, Counter::held_blocks), 1);
   EXPECT_EQ(stage.counter(kOwner, Counter::bad_messages), 2);
@@ -38,7 +38,7 @@ TEST_F(FaultyDu, FreesNoBlockOfAnotherSite) {
 }
 
 TEST_F(FaultyDu, LeavesWarrantsForItsSitesNextHost) {
-  stage.say({kUpper}, kOwner, protocol::LeaseGrant{.number = UINT32_MAX});
+  stage.say({kUpper}, kOwner, protocol::Permit{.number = UINT32_MAX});
   stage.say({kUpper}, kOwner, protocol::Census{.warrant = UINT32_MAX});
   cell.add(kSlot, kUser, 0);
   EXPECT_EQ(end_of(kSlot), history::End::kAcked);
@@ -48,8 +48,8 @@ TEST_F(FaultyDu, DoesNotKeepItsSitesNextHostFromBeingRemoved) {
   fake::Host host;
   protocol::Context context(stage.settings, kOwner, host, 1 << 20, 0);
   Warrants warrants(context);
-  warrants.on_lease_grant({0, 2, UINT32_MAX});
-  warrants.on_lease_grant({0, 4, 0});
+  warrants.on_permit({0, 2, UINT32_MAX});
+  warrants.on_permit({0, 4, 0});
   warrants.on_plan(0, 7, {.number = 4});
   ASSERT_TRUE(warrants.admits(0, 7));
   host.known_map().learn({1, {{NodeId::site(0), {.is_out = true, .since = 1}}}});

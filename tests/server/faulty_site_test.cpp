@@ -1,7 +1,6 @@
 // What one site that keeps no rule can take of its servers.
 #include <gmock/gmock.h>
 
-#include "protocol/tenure_messages.h"
 #include "server/small_pool.h"
 #include "server/storage/quota.h"
 #include "server/uplink/soft_store.h"
@@ -58,26 +57,6 @@ TEST_F(SmallPool, ASiteThatWillNotMoveIsNamedAndHoldsUpADrainUntilItIsRemoved) {
   stage.host(kOwner).known_map().learn({1, {{kSite, {true, 1}}}});
   plan_on();
   EXPECT_TRUE(duty.has_left());
-}
-
-class SiteOfOffices : public SmallPool {
- protected:
-  static protocol::Settings with_offices() {
-    protocol::Settings settings = a_site_each();
-    settings.offices = 2;
-    return settings;
-  }
-  SiteOfOffices() : SmallPool(with_offices()) {}
-};
-
-TEST_F(SiteOfOffices, LeavesTenuresForItsNextHost) {
-  stage.kill(kSite);
-  stage.say({kSite}, kOwner, protocol::Tenure{.number = UINT32_MAX});
-  stage.say({kSite}, kOwner, protocol::Tenure{.number = 7});
-  stage.say({kUpper}, kOwner, protocol::Tenure{.number = 6});
-  stage.run_for(millis(1));
-  EXPECT_THAT(stage.sent<protocol::Tenure>(kOwner, kUpper),
-              testing::ElementsAre(testing::Field(&protocol::Tenure::number, 7)));
 }
 
 TEST_F(SmallPool, ABlockThatNoUpperNodeWouldConfirmIsNotHeld) {

@@ -155,32 +155,6 @@ TEST_P(Growth, NoCellMissesASlotWhileAnotherIsNarrowedRemovedAndAdded) {
   expect_no_slot_missed();
 }
 
-TEST_P(Growth, NoCellMissesASlotWhileCoresAndLinksChange) {
-  Settings& next = wanted.settings;
-  next.each_server = {{.cores = 16, .port_gbps = 400}};
-  std::tie(next.cores_per_server, next.link_gbps, next.site_gbps) = std::tuple(8, 400, 100);
-  apply();
-  std::tie(next.cores_per_server, next.link_gbps, next.site_gbps, next.port_gbps) = std::tuple(2, 10, 5, 10);
-  apply();
-  expect_no_slot_missed();
-}
-
-TEST_P(Growth, NoCellMissesASlotWhileAFarSiteWithNewKindsOfCarrierIsAdded) {
-  for (int site = 0; site < 4; ++site)
-    wanted.inventory.sites.push_back(
-        {NodeId::site(site).name(), stage.settings.fibre_delay, {{{273}}, {{273}}}});
-  const protocol::Carrier tdd{
-      .prbs = 273, .duplex = protocol::Duplex::kTdd, .antennas = 4, .own_pattern = "DDDSU"};
-  wanted.inventory.sites.push_back({"far", micros(250), {{tdd}, {{.prbs = 106, .scs_khz = 15}}}});
-  size_by_inventory(wanted);
-  apply();
-  wanted.inventory.sites.back().fibre_delay = micros(5);
-  size_by_inventory(wanted);
-  apply();
-  wanted.settings.sites = 4;
-  expect_no_slot_missed();
-}
-
 // O1253
 TEST_P(Growth, AServerThatHasACellNarrowerCallsNothingMalformed) {
   const std::vector<NodeId> all = std::exchange(running, {});

@@ -26,7 +26,7 @@ class Haste : public testing::Test {
 
   protocol::Settings settings = tdd();
   HostBooks books{settings, 1};
-  HostPort port{{settings, settings.port_gbps}, books};
+  HostPort port{settings, books};
   Hastener hastener{settings, books};
 };
 

@@ -13,7 +13,7 @@ class OneBlock : public SmallPool {
   /// `meanwhile` is called every few microseconds.
   End attempt(const std::function<void()>& meanwhile = [] {}) {
     const Slot slot = std::max(slot_at(stage.now()) + stage.settings.plan_lead_slots + 1, kSlot);
-    site::PlannedBlock& block = cell.add(slot, kUser, 0, prbs_, kMcs);
+    ru::PlannedBlock& block = cell.add(slot, kUser, 0, prbs_, kMcs);
     fake::set_transmission(block, failures_ % phy::kMaxTransmissions);
     block.waited = static_cast<std::uint8_t>(std::min(waited_, UINT8_MAX));
     for (const std::size_t before = cell.ended.size(); cell.ended.size() == before; meanwhile())

@@ -207,8 +207,8 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
   if (sent.is_equalised()) kept.carrier |= KeptAttempt::kLayers;
   if (change.check_then == BlockCheck::kCrc) kept.carrier |= KeptAttempt::kCrcOnly;
   WireWriter(record.data()).put(kept);
-  const site::UplinkSection section{sent, kWidth,
-                                    MutableBytes(record).first(size).subspan(wire_size<KeptAttempt>())};
+  const ru::UplinkSection section{sent, kWidth,
+                                  MutableBytes(record).first(size).subspan(wire_size<KeptAttempt>())};
   cell.receive({&section, 1});
 
   settings.phy = change.now;

@@ -26,7 +26,7 @@ class Stretching : public testing::Test {
   static constexpr int kPerMicro = 12'500;
   protocol::Settings settings{.sites = 12, .tdd_pattern = "DDDSU", .servers = 3, .port_gbps = 400, .phy = {}};
   HostBooks books{settings, 1};
-  HostPort port{{settings, settings.port_gbps}, books};
+  HostPort port{settings, books};
   Stretcher stretcher{settings, books};
   Slot slot = 4;
 };

@@ -1,6 +1,6 @@
 #include "server/admission/admission_policy.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include <thread>
 
@@ -132,28 +132,6 @@ TEST_F(OneHost, ABystandersBurstGoesBeforeASurge) {
   EXPECT_GE(granted(asked), 17) << "the surge has the cores while nobody else wants them";
   asked.push_back({1, micros(600)});
   for (int slot = 0; slot < 8; ++slot) EXPECT_EQ(play(asked).back(), Answer::kGranted) << slot;
-}
-
-TEST_F(OneHost, UnderALastingLoadTheWidestBlockGoesFirstUnlessItsSiteIsFarBehind) {
-  settings.tdd_pattern = "DDDSU";
-  start();
-  std::vector<Asked> asked = {{0, micros(900)}};
-  for (int site = 1; site < 4; ++site) asked.insert(asked.end(), 3, {site, micros(260)});
-  const auto play_period = [&] {
-    for (int slot = 1; slot < 4; ++slot) play({});
-    std::vector<Answer> answers = play(asked);
-    play({});
-    EXPECT_THAT(answers, testing::Contains(Answer::kRefused));
-    return answers;
-  };
-  EXPECT_EQ(play_period().front(), Answer::kRefused) << "it may be a surge, so the lightest sites go first";
-  for (int period = 0; period < 200; ++period) play_period();
-  EXPECT_EQ(play_period().front(), Answer::kGranted);
-  waiting = 12;
-  asked.insert(asked.end(), 3, {0, micros(1)});
-  const std::vector<Answer> answers = play_period();
-  EXPECT_EQ(answers.front(), Answer::kRefused);
-  EXPECT_EQ(answers.back(), Answer::kGranted);
 }
 
 TEST_F(OneHost, SitesThatSurgeTogetherShareTheCoresWhateverTheirBlocksSizes) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "api/ends/own_site.h"
+#include "daemon/ends/own_site.h"
 #include "protocol/placement.h"
 #include "support/shapes_site.h"
 #include "support/stage.h"

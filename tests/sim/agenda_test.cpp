@@ -1,10 +1,10 @@
-#include "sim/agenda.h"
+#include "rig/sim/agenda.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "sim/stalls.h"
+#include "rig/sim/stalls.h"
 
 namespace ranpool::rig::sim {
 namespace {

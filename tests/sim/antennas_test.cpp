@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "sim/simulator.h"
+#include "rig/sim/simulator.h"
 
 namespace ranpool::rig::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "sim/simulator.h"
+#include "rig/sim/simulator.h"
 
 namespace ranpool::rig::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "sim/simulator.h"
+#include "rig/sim/simulator.h"
 
 #include <gtest/gtest.h>
 

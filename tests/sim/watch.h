@@ -5,7 +5,7 @@
 
 #include "protocol/ledger_messages.h"
 #include "protocol/outbox.h"
-#include "sim/simulator.h"
+#include "rig/sim/simulator.h"
 
 /// For tests that look inside simulated datagrams and histories.
 namespace ranpool::rig::sim {

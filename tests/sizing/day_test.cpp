@@ -1,12 +1,11 @@
-#include "sizing/day.h"
+#include "rig/sizing/day.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "sizing/prices.h"
-#include "sizing/splits.h"
-#include "sizing/summary.h"
+#include "rig/sizing/prices.h"
+#include "rig/sizing/summary.h"
 
 namespace ranpool::rig::sizing {
 namespace {
@@ -229,43 +228,6 @@ TEST(Prices, AreNotGivenForASizeThatFailedWhichNamesItsCause) {
                 testing::AllOf(HasSubstr("It failed: 2% of PRBs were refused"), HasSubstr(what),
                                testing::Not(HasSubstr("Against a box")), testing::Not(HasSubstr("s hold"))));
   }
-}
-
-TEST(Splits, TheCheaperIsRecommendedWithTheWorkThatItMoves) {
-  const Scenario scenario = parse_scenario("{sites: 2, carrier: {antennas: 4}}");
-  const auto summary_of = [&](const Size& pool, const Size& radio, const Prices& prices = {}) {
-    Runs runs([](const Size&, int) { return Trial{.sound = true}; }, 1);
-    const auto answer = [&](const Size& size) { return Answer{.size = size, .check = runs.judge(size, {})}; };
-    auto summary = summarise(scenario, {}, answer(pool), {30, 30});
-    add_splits(summary, priced_split(scenario, answer(pool), prices),
-               priced_split(with_other_split(scenario), answer(radio), prices));
-    return summary;
-  };
-  const auto summary = summary_of({6, 16, 200}, {3, 16, 50});
-  EXPECT_EQ(summary["split"]["name"], "pool");
-  EXPECT_EQ(summary["servers"], 6);
-  EXPECT_EQ(summary["splits"]["radio"]["servers"], 3);
-  EXPECT_EQ(summary["recommended_split"]["name"], "radio");
-  EXPECT_GT(summary["splits"]["radio"]["site_added_us"], summary["splits"]["pool"]["site_added_us"]);
-  EXPECT_EQ(summary["splits"]["radio"]["site_ffts_us"], summary["splits"]["pool"]["site_ffts_us"]);
-  EXPECT_THAT(page(summary, {}),
-              testing::AllOf(HasSubstr("Recommended: <b>radio.combining: radio"), HasSubstr("A site's FFTs"),
-                             HasSubstr("radio.combining: pool")));
-
-  EXPECT_EQ(summary_of({3, 16, 50}, {3, 16, 50})["recommended_split"]["name"], "pool") << "nothing is gained";
-  const Prices dear_servers{.server = {200, 6000}, .box = {100, 1000}, .gbps_year = 1};
-  EXPECT_EQ(summary_of({3, 16, 200}, {4, 16, 50})["recommended_split"]["name"], "radio");
-  EXPECT_EQ(summary_of({3, 16, 200}, {4, 16, 50}, dear_servers)["recommended_split"]["name"], "pool");
-}
-
-TEST(Splits, ManyAntennasCanOnlySendLayers) {
-  const Scenario scenario = parse_scenario("{sites: 2, carrier: {antennas: 32}, radio: {combining: radio}}");
-  EXPECT_THAT([&] { with_other_split(scenario); },
-              testing::ThrowsMessage<InputError>(HasSubstr("32 antennas")));
-  nlohmann::ordered_json summary = {{"split", split_of(scenario)}};
-  add_splits(summary, {{"held", true}}, impossible_split("too many antennas"));
-  EXPECT_EQ(summary["recommended_split"]["name"], "radio");
-  EXPECT_EQ(summary["splits"]["pool"]["failure"], "too many antennas");
 }
 
 }  // namespace

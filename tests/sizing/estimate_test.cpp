@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "sizing/estimator.h"
-#include "sizing/logbook.h"
-#include "sizing/summary.h"
+#include "rig/sizing/estimator.h"
+#include "rig/sizing/logbook.h"
+#include "rig/sizing/summary.h"
 
 namespace ranpool::rig::sizing {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "sizing/summary.h"
+#include "rig/sizing/summary.h"
 
 namespace ranpool::rig::sizing {
 namespace {
@@ -312,17 +312,6 @@ TEST(Trials, NameTheMtuAndTheOneSiteThatNoSizeHelps) {
               testing::ElementsAre(HasSubstr("The MTU is a limit"), HasSubstr("One site is a limit: Mall")));
   EXPECT_THAT(limits({3, 1, 1000, 400, 400}, {"sites=60", "carrier.prbs=51", "traffic.site_skew=0"}),
               testing::IsEmpty());
-}
-
-TEST(Trials, NameDpdkOnlyWhereItMendsWhatUdpFails) {
-  const Size size{3, 4, 100, 25};
-  const Trial failed{.sound = true, .refused = 0.05};
-  const Play needs_dpdk = [&](const Scenario& its) {
-    return its.transport == Transport::kDpdk ? Trial{.sound = true} : failed;
-  };
-  const Scenario udp = parse_scenario("{sites: 2}");
-  EXPECT_THAT(transport_limit(udp, size, 0, failed, needs_dpdk), testing::Optional(HasSubstr("DPDK")));
-  EXPECT_FALSE(transport_limit(udp, size, 0, failed, [&](const Scenario&) { return Trial(failed); }));
 }
 
 TEST(Trials, BlameNoSizeForTheChannel) {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "sim/search/search.h"
+#include "rig/search/search.h"
 #include "sim/watch.h"
 
 namespace ranpool::rig::sim {

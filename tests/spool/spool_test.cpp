@@ -4,8 +4,8 @@
 
 #include "history/digest.h"
 #include "node/air_clock.h"
-#include "sim/agenda.h"
-#include "sim/modelled_disk.h"
+#include "rig/sim/agenda.h"
+#include "rig/sim/modelled_disk.h"
 #include "support/fake_host.h"
 
 namespace ranpool::spool {

@@ -34,11 +34,6 @@ inline PdschPdu draw_pdu(Random& random, int most_prbs) {
   pdu.dmrs_symb_pos = 0;
   for (int pilots = below(4); pilots >= 0; --pilots)
     pdu.dmrs_symb_pos |= 1U << (pdu.start_symbol_index + below(pdu.nr_of_symbols));
-  if (pdu.rnti % 4 == 0) {
-    pdu.dmrs_symb_pos = (pdu.nr_of_symbols > 5 ? 0b11011U : 0b11U) << pdu.start_symbol_index;
-    for (int layer = 0; layer < kMaxLayers; ++layer)
-      pdu.dmrs_ports[layer] += pdu.dmrs_scrambling_id >> layer & 4;
-  }
   pdu.rb_bitmap = draw_prbs(most_prbs);
   pdu.ref_point_crb = below(2) * below(pdu.rb_bitmap.first() + 1);
   for (int patterns = below(2) * below(4); patterns > 0; --patterns) {

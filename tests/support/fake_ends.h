@@ -15,7 +15,7 @@
 #include "protocol/pusch_wire.h"
 #include "protocol/settings.h"
 #include "rig/air/air.h"
-#include "site/radio_unit.h"
+#include "ru/radio_unit.h"
 #include "support/memory_application.h"
 #include "upper/endpoint.h"
 
@@ -38,17 +38,17 @@ inline Block block_of(UserId user, Seq seq, std::size_t size = 40) {
 }
 
 /// With the redundancy version that a short form has then.
-inline void set_transmission(site::PlannedBlock& block, std::size_t transmission) {
+inline void set_transmission(ru::PlannedBlock& block, std::size_t transmission) {
   block.pusch.transmission = static_cast<std::uint8_t>(transmission);
   block.pusch.pdu.rv_index = phy::kRedundancyVersions.at(transmission);
 }
 
 /// Plans what the test tells it to, and notes every outcome and every slot that goes on the air.
-class Cell final : public site::Mac, public site::Radio, private rig::Devices {
+class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
  public:
   struct Ended {
-    site::PlannedBlock block;
-    site::Outcome outcome;
+    ru::PlannedBlock block;
+    ru::Outcome outcome;
   };
   struct Aired {
     CarrierId carrier;
@@ -65,19 +65,19 @@ class Cell final : public site::Mac, public site::Radio, private rig::Devices {
   /// As when its host reboots.
   void forget() {
     // Unlike a vector's, these pages cost nothing until they are used.
-    std::size_t room = site::kept_memory_bytes(settings_) + 64;
+    std::size_t room = ru::kept_memory_bytes(settings_) + 64;
     pages_.reset(std::calloc(room, 1));
     void* start = pages_.get();
     kept = {static_cast<std::uint8_t*>(std::align(64, room - 64, start, room)),
-            site::kept_memory_bytes(settings_)};
+            ru::kept_memory_bytes(settings_)};
     marks.clear();
     begun.clear();
     acked_above.clear();
   }
 
   /// Adds a block after the last of its carrier. Users are added in order.
-  site::PlannedBlock& add(Slot slot, UserId user, Seq seq, int prbs = 4, int mcs = 10, int layers = 1) {
-    std::vector<site::PlannedBlock>& blocks = plans_[slot];
+  ru::PlannedBlock& add(Slot slot, UserId user, Seq seq, int prbs = 4, int mcs = 10, int layers = 1) {
+    std::vector<ru::PlannedBlock>& blocks = plans_[slot];
     phy::Pusch pusch = phy::make_pusch(protocol::uplink_carrier(settings_, settings_.carrier_of(user)), slot,
                                        user, {0, prbs, mcs, 0, layers});
     if (!blocks.empty() && blocks.back().pusch.carrier == pusch.carrier)
@@ -86,23 +86,21 @@ class Cell final : public site::Mac, public site::Radio, private rig::Devices {
     return blocks.back();
   }
 
-  std::span<const site::PlannedBlock> plan(Slot slot) override {
+  std::span<const ru::PlannedBlock> plan(Slot slot) override {
     if (before_plan) before_plan(slot);
     planned += plans_[slot].size();
-    for (const site::PlannedBlock& block : plans_[slot]) {
+    for (const ru::PlannedBlock& block : plans_[slot]) {
       if (!is_barred) begun[block.pusch.user] = std::max(begun[block.pusch.user], block.seq + 1);
     }
     return plans_[slot];
   }
-  void on_outcome(const site::PlannedBlock& block, const site::Outcome& outcome) override {
+  void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override {
     ended.push_back({block, outcome});
     Seq& mark = marks[block.pusch.user];
     if (outcome.end != history::End::kAcked) return;
     if (block.seq > mark) acked_above.emplace(block.pusch.user, block.seq);
     if (block.seq == mark) ++mark;
-    if (on_ack) on_ack(block);
   }
-  bool is_idle(UserId user, Seq seq) const override { return idle.contains({user, seq}); }
   bool hears_in_hindsight() const override { return has_hindsight; }
   std::span<const UserId> departures() const override { return departed; }
   void on_vacancy(UserId user, Seq first, Slot /*from*/) override {
@@ -131,16 +129,13 @@ class Cell final : public site::Mac, public site::Radio, private rig::Devices {
     for (marks[user] += passed; acked_above.erase({user, mark(user)}) > 0;) ++marks[user];
     return passed;
   }
-  void receive(std::span<const site::UplinkSection> sections) override {
-    if (on_receive) on_receive(sections);
-    radio_->receive(sections);
-  }
+  void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
   bool foresees() const override { return knows_ahead; }
-  bool prepare(std::span<const site::DownlinkSection> /*sections*/) override { return can_send; }
-  bool transmit(CarrierId carrier, Slot slot, std::span<const site::DownlinkSection> sections) override {
+  bool prepare(std::span<const ru::DownlinkSection> /*sections*/) override { return can_send; }
+  bool transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
     if (slot < radio_slot) return false;
     Block bits;
-    for (const site::DownlinkSection& section : sections)
+    for (const ru::DownlinkSection& section : sections)
       bits.insert(bits.end(), section.bits.begin(), section.bits.end());
     aired.push_back({carrier, slot, std::move(bits)});
     if (on_transmit) on_transmit(sections);
@@ -149,11 +144,9 @@ class Cell final : public site::Mac, public site::Radio, private rig::Devices {
 
   Slot radio_slot = slot_at(kLongAgo);  ///< by the radio's own clock, which refuses earlier ones
   std::function<void(Slot)> before_plan;
-  std::function<void(const site::PlannedBlock&)> on_ack;
-  std::function<void(std::span<const site::UplinkSection>)> on_receive;
-  std::function<void(std::span<const site::DownlinkSection>)> on_transmit;
+  std::function<void(std::span<const ru::DownlinkSection>)> on_transmit;
   /// May change what a device is about to send.
-  std::function<void(const site::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
+  std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
   bool can_send = true;
   bool knows_ahead = false;
   bool is_barred = false;
@@ -165,7 +158,6 @@ class Cell final : public site::Mac, public site::Radio, private rig::Devices {
   std::map<UserId, Seq> begun;
   std::set<std::pair<UserId, Seq>> acked_above;
   std::set<std::pair<UserId, Seq>> given_up;
-  std::set<std::pair<UserId, Seq>> idle;
   std::vector<UserId> givers;
   std::vector<UserId> departed;
   std::size_t planned = 0;
@@ -174,7 +166,7 @@ class Cell final : public site::Mac, public site::Radio, private rig::Devices {
 
  private:
   rig::Transmission transmission(const phy::Pusch& pusch) override {
-    const site::PlannedBlock& block =
+    const ru::PlannedBlock& block =
         *std::ranges::find(plans_[pusch.slot], pusch.user, [](const auto& one) { return one.pusch.user; });
     sending_ = block_of(pusch.user, block.seq,
                         protocol::checked_bytes(settings_.carrier(pusch.carrier).block_check, pusch.bytes()));
@@ -186,8 +178,8 @@ class Cell final : public site::Mac, public site::Radio, private rig::Devices {
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
 
   const protocol::Settings& settings_;
-  std::unique_ptr<site::Radio> radio_;
-  std::map<Slot, std::vector<site::PlannedBlock>> plans_;
+  std::unique_ptr<ru::Radio> radio_;
+  std::map<Slot, std::vector<ru::PlannedBlock>> plans_;
   Block sending_;
   std::unique_ptr<void, decltype(&std::free)> pages_{nullptr, &std::free};
 };

@@ -74,7 +74,6 @@ class Host final : public node::Host, private history::Recorder {
   node::Turns& turns() override { return turns_; }
   void log(bool /*is_trouble*/, const std::string& text) override { logged.push_back(text); }
   void send(Bytes datagram) override { sent.emplace_back(datagram); }
-  bool has_couriers() const override { return sends_by_jobs; }
   void submit(node::Job& job) override { jobs.push_back(&job); }
   Nanos overhead_time() const override { return 0; }
   Nanos time_in_turn() const override { return held_up; }
@@ -94,7 +93,6 @@ class Host final : public node::Host, private history::Recorder {
   Nanos host_lead = 0;
   std::optional<node::LastLead> saved_lead;
   bool has_invariants = true;  ///< as of the node's start
-  bool sends_by_jobs = false;  ///< which `run_jobs` cannot run
   node::Disk* its_disk = nullptr;
   node::FolderId folder = 0;
   std::vector<std::string> logged;
@@ -105,11 +103,24 @@ class Host final : public node::Host, private history::Recorder {
   std::vector<history::Rewind> rewinds;
 
  private:
-  void take(AnyEvent any) override {
-    if (const auto* hold = std::get_if<const history::Hold*>(&any)) holds.push_back(**hold);
-    if (const auto* combine = std::get_if<const history::Combine*>(&any)) combines.push_back(**combine);
-    if (const auto* rewind = std::get_if<const history::Rewind*>(&any)) rewinds.push_back(**rewind);
-  }
+  void record(const history::Hold& event) override { holds.push_back(event); }
+  void record(const history::Combine& event) override { combines.push_back(event); }
+  void record(const history::Attempt& /*event*/) override {}
+  void record(const history::Takeover& /*event*/) override {}
+  void record(const history::Deliver& /*event*/) override {}
+  void record(const history::Gap& /*event*/) override {}
+  void record(const history::Rewind& event) override { rewinds.push_back(event); }
+  void record(const history::Recovered& /*event*/) override {}
+  void record(const history::Noted& /*event*/) override {}
+  void record(const history::Forgot& /*event*/) override {}
+  void record(const history::Ending& /*event*/) override {}
+  void record(const history::Submit& /*event*/) override {}
+  void record(const history::Air& /*event*/) override {}
+  void record(const history::Served& /*event*/) override {}
+  void record(const history::Asked& /*event*/) override {}
+  void record(const history::Acknowledge& /*event*/) override {}
+  void record(const history::Report& /*event*/) override {}
+  void record(const history::Late& /*event*/) override {}
   std::uint64_t count() const override { return holds.size() + combines.size(); }
 
   Life life_;

@@ -5,9 +5,9 @@
 #include <random>
 #include <string_view>
 
+#include "nr/modulation/constellation.h"
 #include "phy/tables.h"
 #include "phy/transmitter.h"
-#include "support/constellation.h"
 #include "support/phy_link.h"
 
 namespace ranpool {

@@ -70,7 +70,7 @@ class PhyLink final : public rig::Devices {
   std::vector<std::uint8_t>& block() { return block_; }
   phy::Decoding& decoding() { return decoding_; }
   phy::Phy& phy() { return *phy_; }
-  site::Radio& radio() { return *radio_; }
+  ru::Radio& radio() { return *radio_; }
   Random& random() { return random_; }
   std::uint64_t aired() const { return aired_; }
 
@@ -113,7 +113,7 @@ class PhyLink final : public rig::Devices {
       disturb(pusch_, std::span(heard).first(clean.size()));
       phy::compress_uplink(pusch_, std::span(heard).first(clean.size()), width, samples);
     } else {
-      const site::UplinkSection section{pusch_, width, samples};
+      const ru::UplinkSection section{pusch_, width, samples};
       radio_->receive({&section, 1});
     }
     decoding_.receptions[decoding_.reception_count++] = {pusch_, static_cast<std::uint8_t>(width),
@@ -135,7 +135,7 @@ class PhyLink final : public rig::Devices {
   rig::AirConfig air_;
   phy::Config config_;
   Random random_;
-  std::unique_ptr<site::Radio> radio_;
+  std::unique_ptr<ru::Radio> radio_;
   std::unique_ptr<phy::Phy> phy_;
   phy::ShortPusch form_;
   phy::Pusch pusch_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <complex>
-#include <map>
 #include <numbers>
 #include <numeric>
 #include <set>
@@ -70,11 +69,8 @@ inline Bits rate_match(const nr::Pdu& pdu, Bytes block, int g) {
   return out;
 }
 
-/// Where each coded bit of HARQ-ACK and of CSI's two parts lies in a codeword.
-using UciPlaces = std::array<std::vector<int>, 3>;
-
 /// TS 38.212 6.2.7. The UCI's own bits are random.
-inline Bits multiplex(const nr::PuschPdu& pdu, Bytes block, Random& random, UciPlaces* places = nullptr) {
+inline Bits multiplex(const nr::PuschPdu& pdu, Bytes block, Random& random) {
   const int unit = pdu.qam_mod_order * pdu.nr_of_layers;
   std::array<std::set<int>, 14> data;
   std::array<std::set<int>, 14> uci;
@@ -104,10 +100,7 @@ inline Bits multiplex(const nr::PuschPdu& pdu, Bytes block, Random& random, UciP
     std::erase_if(free, [&](int k) { return reserved[l].contains(k); });
     return free;
   };
-  std::map<std::pair<int, int>, int> fields;
-  int field = 0;
   const auto take = [&](int l, int k) {
-    fields[{l, k}] = field;
     uci[l].erase(k);
     data[l].erase(k);
     --total;
@@ -115,9 +108,7 @@ inline Bits multiplex(const nr::PuschPdu& pdu, Bytes block, Random& random, UciP
   const bool few = pdu.uci.harq_ack_bit_length <= 2;
   place(pdu.uci.g_ack_reserved, l1, for_uci, [&](int l, int k) { reserved[l].insert(k); });
   place(few ? 0 : pdu.uci.g_ack, l1, for_uci, take);
-  ++field;
   place(pdu.uci.g_csi1, 0, unreserved, take);
-  ++field;
   place(pdu.uci.g_csi2, 0, for_uci, take);
   std::set<std::pair<int, int>> punctured;
   place(
@@ -131,9 +122,6 @@ inline Bits multiplex(const nr::PuschPdu& pdu, Bytes block, Random& random, UciP
   for (int l = 0; l < 14; ++l) {
     for (const int k : all[l]) {
       for (int bit = 0; bit < unit; ++bit) {
-        if (places != nullptr && fields.contains({l, k}))
-          places->at(fields.at({l, k})).push_back(std::ssize(out));
-        if (places != nullptr && punctured.contains({l, k})) places->front().push_back(std::ssize(out));
         out.push_back(data[l].contains(k) ? *next++ : random() & 1);
         if (punctured.contains({l, k})) out.back() = random() & 1;
       }
@@ -244,10 +232,8 @@ inline std::vector<nr::Level> pdsch(const nr::PdschPdu& pdu, Bytes block) {
       if (!reserved && (!pilots || k % 2 >= pdu.num_dmrs_cdm_grps_no_data)) data.push_back(l * row + at);
       for (int layer = 0; layer < pdu.nr_of_layers && pilots; ++layer) {
         const int port = pdu.dmrs_ports[layer];
-        const double w_f = port % 2 == 1 && k / 2 % 2 == 1 ? -1 : 1;
-        const double w_t = port >= 4 && l > 0 && nr::has_bit(pdu.dmrs_symb_pos, l - 1) ? -1 : 1;
-        const double sign = w_f * w_t;
-        if (k % 2 == port % 4 / 2) put(layer, l * row + at, sign * r[k / 2 - 6 * pdu.ref_point_crb]);
+        const double sign = port % 2 == 1 && k / 2 % 2 == 1 ? -1 : 1;
+        if (k % 2 == port / 2) put(layer, l * row + at, sign * r[k / 2 - 6 * pdu.ref_point_crb]);
       }
     }
   }

@@ -13,9 +13,6 @@ inline constexpr int kOnTimeScale = 300;
 inline constexpr int kOnTimeScale = 100;
 #endif
 
-/// Comes before the command of a live run that must exit with 0.
-inline constexpr const char* kButForTheHost = RANPOOL_SOURCE_DIR "/tests/support/but_for_the_host.py";
-
 /// Sleeps until this air time, and on for as long as the host stood still meanwhile. A pool that must have
 /// drained by then so gets the same time to run on any host.
 inline void let_run_until(const live::Timebase& timebase, Nanos time) {

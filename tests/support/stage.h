@@ -83,8 +83,8 @@ class Stage {
       return upper::make_endpoint(its, id.index(), host,
                                   other_application != nullptr ? *other_application : application, tell);
     if (make_site) return make_site(id.index(), host);
-    return site::make_radio_unit(its, id.index(), host, cell(id.index()), cell(id.index()),
-                                 cell(id.index()).kept, tell);
+    return ru::make_radio_unit(its, id.index(), host, cell(id.index()), cell(id.index()),
+                               cell(id.index()).kept, tell);
   }
 
   void run_until(Nanos time) {

@@ -21,9 +21,9 @@ class ThreeCores : public testing::Test {
   static constexpr Nanos kNow = kDue / 2;
   static constexpr int kNothing = -1;
 
-  explicit ThreeCores(int cores = 3) : scheduler({.cores = cores, .shards = 2}) {
+  ThreeCores() {
     // Every part has had its first round, at home.
-    for (const int core : {cores - 1, 0, 1}) scheduler.end_round(core, round_for(core, 0), 0, kDue);
+    for (const int core : {2, 0, 1}) scheduler.end_round(core, round_for(core, 0), 0, kDue);
   }
 
   Job* post(int shard, Nanos deadline, Nanos cost) {
@@ -43,42 +43,8 @@ class ThreeCores : public testing::Test {
   }
 
   std::deque<IdleJob> jobs;
-  Scheduler scheduler;
+  Scheduler scheduler{{.cores = 3, .shards = 2}};
 };
-
-/// The same with five more, which are idle.
-class EightCores : public ThreeCores {
- protected:
-  EightCores() : ThreeCores(8) {}
-};
-
-TEST_F(EightCores, ARoundWaitsLongerForItsHomeUnlessThatHasMissedTheLast) {
-  EXPECT_EQ(round_for(0, kDue), 0);
-  EXPECT_EQ(round_for(7, kDue), kHeartbeats);
-  EXPECT_EQ(round_for(2, kDue + micros(50)), kNothing);
-  EXPECT_EQ(round_for(2, kDue + micros(100)), 1);
-  scheduler.end_round(2, 1, kDue + micros(100), 2 * kDue);
-  EXPECT_EQ(round_for(2, 2 * kDue + micros(30)), 1);
-}
-
-TEST_F(EightCores, ALargeJobIsLeftToItsHomeUntilItIsNearlyDueOrOthersQueue) {
-  Job* alone = post(0, kNow + micros(400), micros(100));
-  EXPECT_EQ(job_for(1), nullptr);
-  EXPECT_EQ(job_for(1, kNow + micros(200)), alone);
-  Job* first = post(0, kNow + micros(400), micros(100));
-  post(0, kNow + micros(400), micros(100));
-  EXPECT_EQ(job_for(1), first);
-  EXPECT_EQ(job_for(2), nullptr);
-}
-
-TEST_F(EightCores, NoJobWaitsForItsHomeInATakeover) {
-  for (const int part : {kHeartbeats, 0}) scheduler.hurry(part);
-  ASSERT_EQ(round_for(7, kNow), kHeartbeats);
-  ASSERT_EQ(round_for(0, kNow), 0);
-  scheduler.end_round(0, 0, kNow, kDue);
-  Job* job = post(0, kNow + micros(400), micros(100));
-  EXPECT_EQ(job_for(2), job);
-}
 
 TEST_F(ThreeCores, ARoundIsLeftToItsHomeCoreUntilItIsOverdue) {
   EXPECT_EQ(round_for(0, kDue - 1), kNothing);

@@ -1,10 +1,10 @@
-#include "upper/ledger/intake_limit.h"
+#include "upper/intake_limit.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "site/intake_bucket.h"
+#include "ru/intake_bucket.h"
 
 namespace ranpool::upper {
 namespace {
@@ -31,7 +31,7 @@ class FullThread : public testing::Test {
         limit.end_round(now, delivered_);
         delivered_ = {};
       }
-      for (site::IntakeBucket& bucket : buckets_) {
+      for (ru::IntakeBucket& bucket : buckets_) {
         if (const auto intake = limit.intake()) bucket.on_intake(*intake);
       }
     }
@@ -44,7 +44,7 @@ class FullThread : public testing::Test {
   bool is_running = true;
 
  private:
-  std::vector<site::IntakeBucket> buckets_{2, site::IntakeBucket(protocol::Settings{})};
+  std::vector<ru::IntakeBucket> buckets_{2, ru::IntakeBucket(protocol::Settings{})};
   std::array<std::int64_t, 2> delivered_{};
 };
 

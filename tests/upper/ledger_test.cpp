@@ -1,8 +1,8 @@
 // How a ledger grows.
 #include <random>
 
-#include "upper/ledger/span_list.h"
 #include "upper/played_pool.h"
+#include "upper/span_list.h"
 
 namespace ranpool::upper {
 namespace {

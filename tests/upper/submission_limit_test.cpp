@@ -1,4 +1,4 @@
-#include "upper/downlink/submission_limit.h"
+#include "upper/submission_limit.h"
 
 #include <gtest/gtest.h>
 

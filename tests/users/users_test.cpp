@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "sim/simulator.h"
+#include "rig/sim/simulator.h"
 
 namespace ranpool::rig::sim {
 namespace {

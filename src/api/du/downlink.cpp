@@ -3,12 +3,11 @@
 #include <fmt/core.h>
 
 #include "api/du/pdus.h"
-#include "upper/downlink/submission.h"
+#include "upper/submission.h"
 
 namespace ranpool::du {
 
-Downlink::Block::Block(const Layout& layout, const PdschPdu& pdu, const std::uint8_t* block)
-    : pdsch(own_form(pdu, layout.has_cell(pdu.cell) ? layout.cells[pdu.cell].offset_to_carrier : 0)) {
+Downlink::Block::Block(const PdschPdu& pdu, const std::uint8_t* block) : pdsch(own_form(pdu)) {
   result.pdu = pdu;
   if (block != nullptr && static_cast<std::size_t>(pdu.tb_size) <= protocol::kMaxSubmissionBytes)
     bytes.assign(block, block + pdu.tb_size);
@@ -26,9 +25,8 @@ void Downlink::add(const std::shared_ptr<Block>& block, Nanos now) {
     block->settle(Status::kLate, "it came after its slot had gone to the pool");
   if (pdu.reserved.size() != block->pdsch.pdu.reserved.size())
     block->settle(Status::kInvalid, "reserved must have 16 patterns at most");
-  if (block->pdsch.pdu.rb_bitmap.end() > cell.prbs)
-    block->settle(Status::kInvalid, "rb_bitmap must have no PRB beyond the carrier");
-  if (layout_.settings.du_symbols(layout_.carrier_of(pdu.cell), Direction::kDownlink, *tick) == 0)
+  const std::string& pattern = cell.tdd_pattern;
+  if (!pattern.empty() && pdu.slot >= 0 && pattern[pdu.slot % pattern.size()] == 'U')
     block->settle(Status::kInvalid, "slot must not be an uplink slot of the cell's TDD pattern");
 }
 
@@ -39,9 +37,8 @@ std::span<const upper::DownlinkBlock> Downlink::submit(CarrierId carrier, Slot t
   // The upper node would blank the whole slot for one bad block.
   std::optional<upper::BlockChecker> checker(std::in_place, layout_.settings, carrier, tick);
   open_.for_each_unsettled(layout_.cell_of(carrier), tick, [&](const std::shared_ptr<Block>& block) {
-    const upper::DownlinkBlock next{.user = layout_.users[layout_.cell_of(carrier)].front(),
-                                    .bytes = block->bytes,
-                                    .pdsch = &block->pdsch};
+    const upper::DownlinkBlock next{
+        .user = carrier * layout_.settings.users_per_carrier, .bytes = block->bytes, .pdsch = &block->pdsch};
     if (const auto fault = checker->add(next)) {
       // It may have taken room.
       checker.emplace(layout_.settings, carrier, tick);

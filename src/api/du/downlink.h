@@ -11,7 +11,7 @@ class Downlink {
  public:
   struct Block : OpenPdu<PdschResult> {
     /// It copies, so it is made before the caller's turn.
-    Block(const Layout& layout, const PdschPdu& pdu, const std::uint8_t* block);
+    Block(const PdschPdu& pdu, const std::uint8_t* block);
 
     phy::Pdsch pdsch;
     std::vector<std::uint8_t> bytes;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "protocol/block_limit.h"
 
 namespace ranpool::du {
 
@@ -14,28 +13,21 @@ Layout::Layout(protocol::Settings of_pool, int its_site) : settings(std::move(of
     throw InputError(fmt::format("there is no site-{}; the pool has {}", site, settings.sites));
   if (settings.uppers != settings.sites)
     throw InputError("a DU is its own upper node, so pool.uppers must equal sites");
-  for (int index = 0; index < settings.cells_of(site); ++index) {
+  for (int index = 0; index < settings.carriers_per_site; ++index) {
     const protocol::Carrier carrier = settings.carrier(site, index);
     if (carrier.prbs > 0 && carrier.block_check != protocol::BlockCheck::kCrc)
       throw InputError("a DU's blocks are standard ones, so carrier.block_check must be crc");
-    users.push_back(settings.numbering().users_of(carrier_of(index)));
     cells.push_back({.prbs = carrier.prbs,
                      .scs_khz = carrier.scs_khz,
                      .antennas = carrier.antennas,
                      .ul_layers = carrier.ul_layers,
                      .dl_layers = carrier.dl_layers,
-                     .tdd_pattern = std::string(carrier.pattern(settings.tdd_pattern)),
+                     .tdd_pattern = carrier.duplex == protocol::Duplex::kTdd ? settings.tdd_pattern : "",
                      .slot_time = Time(carrier.slot_time()),
                      .pusch_lead = Time((settings.plan_lead_slots + 1) * kSlotTime - carrier.slot_time()),
                      .answer_within = Time(settings.deadline + kDelivery + kToWake),
                      .pdsch_lead = Time(settings.downlink_lead_slots * kSlotTime),
-                     .pdsch_advance = Time(settings.downlink_advance),
-                     .sends_layers = settings.phy.combine_at_radio,
-                     .offset_to_carrier = carrier.offset_to_carrier,
-                     .widest_pusch = std::min(protocol::most_block_prbs(settings), carrier.prbs)});
-    if (!carrier.special_slot.is_stated()) continue;
-    cells.back().special_dl_symbols = carrier.special_slot.downlink;
-    cells.back().special_ul_symbols = carrier.special_slot.uplink;
+                     .pdsch_advance = Time(settings.downlink_advance)});
   }
 }
 

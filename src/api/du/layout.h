@@ -14,8 +14,8 @@ struct Layout {
   Layout(protocol::Settings of_pool, int its_site);
 
   bool has_cell(int cell) const { return cell >= 0 && cell < std::ssize(cells) && cells[cell].prbs > 0; }
-  CarrierId carrier_of(int cell) const { return settings.carrier_id(site, cell); }
-  int cell_of(CarrierId carrier) const { return settings.cell_of(carrier); }
+  CarrierId carrier_of(int cell) const { return site * settings.carriers_per_site + cell; }
+  int cell_of(CarrierId carrier) const { return static_cast<int>(carrier % cells.size()); }
   /// The pool's name for the PDU's slot.
   Slot tick_of(Direction direction, const Pdu& pdu) const {
     return settings.carrier(site, pdu.cell).tick_of(direction, pdu.slot);
@@ -24,7 +24,6 @@ struct Layout {
   protocol::Settings settings;
   int site;
   std::vector<Cell> cells;
-  std::vector<std::vector<UserId>> users;  ///< by cell
 };
 
 }  // namespace ranpool::du

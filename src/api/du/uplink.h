@@ -19,8 +19,6 @@ class Uplink {
     Transmission(const Layout& layout, const PuschPdu& pdu);
 
     SampleBuffer samples;
-    Slot tick = 0;
-    Nanos told = 0;
     bool is_late = false;  ///< half of the time to its deadline had gone, and the site still lacked samples
   };
   struct Answer {
@@ -33,7 +31,7 @@ class Uplink {
   void add(const std::shared_ptr<Transmission>& sent, Nanos now);
   /// Null unless it is open.
   std::shared_ptr<Transmission> find(const Pdu& pdu) const;
-  /// Null unless it is of the place's block.
+  /// Null unless it is the place's latest.
   std::shared_ptr<Transmission> find(Slot tick, UserId place);
   /// These two are as OpenPdus's.
   Nanos next_answer() const { return open_.next_answer(); }
@@ -62,9 +60,8 @@ class Uplink {
     Seq seq = 0;
     nr::PuschPdu first;
     Slot tick = 0;  ///< of its latest transmission
-    /// Oldest first. More than one is open only under repetition.
-    std::vector<std::weak_ptr<Transmission>> sent = {};
-    int planned = 0;  ///< the CRC.indications that the site owes
+    std::weak_ptr<Transmission> latest = {};
+    bool is_planned = false;  ///< the site owes a CRC.indication
     int failures = 0;
     bool has_passed = false;
     bool was_resent = false;  ///< since it passed
@@ -78,13 +75,8 @@ class Uplink {
   void schedule(Slot tick, const std::shared_ptr<Transmission>& sent);
   std::optional<UserId> find_room(int cell);
   static bool is_busy(const Block& block);
-  /// If the bytes are here, they answer its first open transmission, and the others are needless.
+  /// Answers its latest transmission if that is open and the bytes are here.
   void hand_over(UserId place);
-  /// Whether it repeats a block that the DU has been given, but could not yet know of.
-  bool is_needless(const Transmission& sent);
-  Nanos answered_by(const Transmission& sent) const {
-    return slot_end(sent.tick) + layout_.cells[sent.result.pdu.cell].answer_within.count();
-  }
   void forget(UserId place);
   void give_up(UserId place);
 
@@ -96,8 +88,6 @@ class Uplink {
   std::map<UserId, Block> blocks_;  ///< by place
   std::map<Process, UserId> places_;
   std::multimap<Slot, Process> new_data_;
-  /// For each process whose block has been handed over: when the DU has the answer to its last transmission.
-  std::map<Process, Nanos> handed_over_;
   std::vector<int> last_taken_;  ///< by cell. Places go round, so that each has time to pass its last gap
   /// By count of failures: whether the DU sent the last such block again, or gave it up.
   std::bitset<kMostFailures + 1> resends_after_;

@@ -75,7 +75,7 @@ std::size_t ring_bytes(const protocol::Settings& settings, double time_scale, No
 
 std::vector<Need> own_needs(const protocol::Settings& settings, double time_scale, NodeId node,
                             std::size_t surviving_bytes) {
-  const int carriers = node.kind() == NodeKind::kSite    ? settings.cells_of(node.index())
+  const int carriers = node.kind() == NodeKind::kSite    ? settings.carriers_per_site
                        : node.kind() == NodeKind::kUpper ? settings.carriers()
                                                          : 0;
   return {{node, Part::kCounters, sizeof(node::Counters)},
@@ -95,9 +95,7 @@ PartTable::Extent provide(PartTable& table, const Need& need) {
   const auto found = table.find(need.node, need.part);
   // A ring of any size will do, and holds what is not on the disk yet.
   if (found && (found->size == need.size || need.part == Part::kRing)) return *found;
-  // A site's counters have its cells' ids.
-  const bool survives = found && (need.part == Part::kSurviving || (need.part == Part::kCarrierCounters &&
-                                                                    need.node.kind() == NodeKind::kSite));
+  const bool survives = found && need.part == Part::kSurviving;
   // A site's third copies may lie anywhere in what it had.
   if (survives && found->size > need.size && need.node.kind() == NodeKind::kSite) return *found;
   return table.add(
@@ -131,15 +129,12 @@ node::Counters& NodeMemory::counters(NodeId node) const {
   return *reinterpret_cast<node::Counters*>(part(node, Part::kCounters).data());
 }
 
-std::function<node::CarrierCounters&(CarrierId)> NodeMemory::carrier_counters(
-    const protocol::Settings& settings, NodeId node) const {
+std::function<node::CarrierCounters&(CarrierId)> NodeMemory::carrier_counters(NodeId node) const {
   const MutableBytes bytes = part(node, Part::kCarrierCounters);
   const std::span saved(reinterpret_cast<node::CarrierCounters*>(bytes.data()),
                         bytes.size() / sizeof(node::CarrierCounters));
-  return [saved, node, first = protocol::Numbering{settings.carriers_per_site, 0, {}},
-          added = added_.get()](CarrierId carrier) -> node::CarrierCounters& {
-    const std::size_t index = node.kind() == NodeKind::kSite ? first.cell_of(carrier) : carrier;
-    if (index < saved.size()) return saved[index];
+  return [saved, node, added = added_.get()](CarrierId carrier) -> node::CarrierCounters& {
+    if (node.kind() == NodeKind::kSite || carrier < saved.size()) return saved[carrier % saved.size()];
     const std::scoped_lock lock(added->lock);
     return added->carriers[carrier];
   };

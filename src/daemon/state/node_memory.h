@@ -65,8 +65,7 @@ class NodeMemory {
   node::Counters& counters(NodeId node) const;
   /// Finds those of a site's own carriers, or at an upper node of any. Added sites' are kept as their duties
   /// are.
-  std::function<node::CarrierCounters&(CarrierId)> carrier_counters(const protocol::Settings& settings,
-                                                                    NodeId node) const;
+  std::function<node::CarrierCounters&(CarrierId)> carrier_counters(NodeId node) const;
   history::Ring ring(NodeId node) const { return history::Ring(part(node, Part::kRing)); }
   MutableBytes surviving(NodeId node) const { return part(node, Part::kSurviving); }
   MutableBytes part(NodeId node, Part which) const;

@@ -40,7 +40,7 @@ DpdkQueue::DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, n
     : EthernetPort(options.ethernet, queue),
       device_(std::move(device)),
       queue_(static_cast<std::uint16_t>(queue)),
-      options_(options),
+      nap_(options.nap),
       counters_(&counters),
       burst_(options.prefault) {
   received_.reserve(kBurst);
@@ -134,15 +134,6 @@ class DpdkQueue::Reader final : public PortReader {
 
 std::unique_ptr<PortReader> DpdkQueue::make_reader() { return std::make_unique<Reader>(*this); }
 
-// It fills frames by itself, and takes turns only at handing them to the card.
-std::unique_ptr<PortWriter> DpdkQueue::make_writer() {
-  DpdkOptions options = options_;
-  options.prefault = false;
-  auto writer = std::make_unique<DpdkQueue>(device_, queue_, options, *counters_);
-  writer->sending_ = sending_;
-  return writer;
-}
-
 // The card has read an mbuf since this core last wrote it, so each line that is written through the cache
 // must first be fetched. Only the first few are, and they are asked for a frame ahead.
 rte_mbuf* DpdkQueue::take_spare() {
@@ -169,15 +160,13 @@ void DpdkQueue::flush() {
   const std::uint16_t count = std::exchange(unsent_count_, 0);
   if (count == 0) return;
   finish_streaming();
-  std::unique_lock lock(*sending_);
   const std::uint16_t sent = rte_eth_tx_burst(device_.id, queue_, unsent_.data(), count);
-  lock.unlock();
   if (sent == count) return;
   counters_->add_unsent(count - sent, ENOBUFS);
   rte_pktmbuf_free_bulk(&unsent_[sent], count - sent);
 }
 
-void DpdkQueue::wait(WallNanos limit) { sleep_for(std::min(limit, options_.nap)); }
+void DpdkQueue::wait(WallNanos limit) { sleep_for(std::min(limit, nap_)); }
 
 void DpdkQueue::discard() {
   // Bounded, in case senders keep up with us.

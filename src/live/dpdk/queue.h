@@ -33,7 +33,6 @@ class DpdkQueue final : public EthernetPort {
   bool has_more() const override { return has_more_; }
   bool dates_arrivals() const override { return false; }
   std::unique_ptr<PortReader> make_reader() override;
-  std::unique_ptr<PortWriter> make_writer() override;
   void flush() override;
   void wait(WallNanos limit) override;
   void discard() override;
@@ -52,11 +51,10 @@ class DpdkQueue final : public EthernetPort {
 
   DpdkDevice device_;
   std::uint16_t queue_;
-  DpdkOptions options_;
+  WallNanos nap_;
   node::Counters* counters_;
   int frames_held_ = 0;  ///< by the node, and a burst for each reader
   SpinLock receiving_;
-  std::shared_ptr<SpinLock> sending_ = std::make_shared<SpinLock>();  ///< with its writers
   std::vector<Buffer> received_;
   Burst burst_;
   bool has_more_ = false;

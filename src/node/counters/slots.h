@@ -13,7 +13,6 @@
   X(slots_aired, "site: downlink slots transmitted")                                                \
   X(slots_unsupported, "site: downlink slots left blank because the radio cannot take their shape") \
   X(pair_changes, "site: changes of owner or standby")                                              \
-  X(pairs_in_one_office, "site: its pairs that share an office, in a pool that has several, now")   \
   X(exams, "site: times that it compared servers, after results that were late or lost")            \
   X(servers_found_sick, "site: times that a server lost or delayed far more than the others")       \
   X(sick_server, "site: 1 plus the number of a server that it avoids as sick, or 0, now")           \

@@ -6,6 +6,7 @@
 #include <map>
 #include <numbers>
 
+#include "nr/coding/block_codec.h"
 #include "nr/coding/workspace.h"
 
 namespace ranpool::nr {

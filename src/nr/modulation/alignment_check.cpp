@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "nr/coding/circular_buffer.h"
 #include "nr/coding/crc.h"
 #include "nr/coding/encoder.h"
 

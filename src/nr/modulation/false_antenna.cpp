@@ -175,11 +175,7 @@ int false_antenna_of(const PuschPdu& pdu, const PuschSamples& samples, const Pil
   const int worst = std::ranges::max_element(surprise) - surprise.begin();
   const auto spare = static_cast<float>(count_used(track.whitening) - 2);
   const float left = over_symbols([](const auto& symbol) { return &symbol.left; });
-  // In a channel that moves fast, one antenna's may bend far more than the mean on so few subcarriers.
-  const auto [least, most] =
-      std::ranges::minmax(std::span(track.noise).subspan(pdu.start_symbol_index, pdu.nr_of_symbols));
-  const float others =
-      std::max((left - surprise[worst]) / spare, count * pattern.gain / 2) + count * (most - least);
+  const float others = std::max((left - surprise[worst]) / spare, count * pattern.gain / 2);
   if (surprise[worst] <= 1.15F * others) return -1;
 
   // With this much more noise than it is taken to have, three antennas are better than four.

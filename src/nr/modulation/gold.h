@@ -22,10 +22,10 @@ void prepare_gold_tables();
 /// The signs of one symbol's pilots: plane 0 for I and plane 1 for Q.
 class PilotBits {
  public:
-  /// `first_prb` counts from the carrier's first, less any `ref_point_crb`.
+  /// `first_prb` counts from where the sequence starts.
   void generate(const Pdu& pdu, int symbol, int first_prb, int prbs) {
-    gold_planes(pdu.pilot_seed(symbol), 2, (pdu.offset_to_carrier + first_prb) * kPilotsPerPrb,
-                prbs * kPilotsPerPrb, {words_.data(), kStride});
+    gold_planes(pdu.pilot_seed(symbol), 2, first_prb * kPilotsPerPrb, prbs * kPilotsPerPrb,
+                {words_.data(), kStride});
   }
   const std::uint64_t* plane(int index) const { return &words_[index * kStride]; }
 

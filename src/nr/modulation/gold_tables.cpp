@@ -1,8 +1,7 @@
 #include "nr/modulation/gold_tables.h"
 
+#include <bit>
 #include <vector>
-
-#include "base/prefetch.h"
 
 namespace ranpool::nr {
 namespace {
@@ -85,13 +84,6 @@ const GoldTable& gold_table(int qm) {
   static const std::array<GoldTable, 4> kTables = {make_table(2), make_table(4), make_table(6),
                                                    make_table(8)};
   return kTables[qm / 2 - 1];
-}
-
-void expect_gold(std::uint32_t c_init, int qm, int symbols) {
-  const GoldTable& table = gold_table(qm);
-  for (int nibble = 0; nibble < 8; ++nibble)
-    prefetch(&table.numerators[nibble][c_init >> 4 * nibble & 15], 1);
-  prefetch(table.series.data(), std::min(symbols / 8 + 64, 1024));
 }
 
 void prepare_gold_tables() { gold_table(2); }

@@ -21,7 +21,5 @@ struct GoldTable {
 };
 
 const GoldTable& gold_table(int qm);
-/// Starts to fetch what the first `symbols` of that sequence need.
-void expect_gold(std::uint32_t c_init, int qm, int symbols);
 
 }  // namespace ranpool::nr

@@ -15,12 +15,8 @@ inline constexpr double kSubcarrierHertz = 30e3;
 inline constexpr int kPilotsPerPrb = 6;
 inline constexpr int kGridSymbols = 14;
 inline constexpr int kMaxGridPrbs = 275;
-inline constexpr int kMaxOffsetToCarrier = 2199;
 inline constexpr int kMaxSubcarriers = kMaxGridPrbs * kSubcarriersPerPrb;
-/// That one estimate takes, and so the most whose samples may cross the fronthaul.
 inline constexpr int kMaxAntennas = 4;
-/// Of a carrier whose site equalises.
-inline constexpr int kMaxArrayAntennas = 64;
 inline constexpr std::array<int, 2> kPilotSymbols = {2, 11};
 inline constexpr std::array<int, 12> kDataSymbols = {0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13};
 

@@ -102,14 +102,13 @@ HWY_NOINLINE HWY_FLATTEN void gather_points(BitPlanes planes, int first, int cou
 }
 
 /// Writes one port's pilots on neighbouring PRBs, and 0 between them.
-HWY_INLINE void write_pilots(const PilotBits& bits, int port, bool is_second, int count, Point* out) {
+HWY_INLINE void write_pilots(const PilotBits& bits, int port, int count, Point* out) {
   // A lane is a pilot and the other subcarrier of its pair.
   const hn::ScalableTag<std::uint16_t> d;
   const hn::Repartition<Point, decltype(d)> d8;
-  const auto q = hn::Set(d, has_bit(port, 1) ? 256 : 1);
+  const auto q = hn::Set(d, port < 2 ? 1 : 256);
   const auto i = q + q;
-  const auto negated = (has_bit(port, 0) ? hn::OddEven(i | q, hn::Zero(d)) : hn::Zero(d)) ^
-                       (has_bit(port, 2) && is_second ? i | q : hn::Zero(d));
+  const auto negated = (port & 1) == 0 ? hn::Zero(d) : hn::OddEven(i | q, hn::Zero(d));
   for (int at = 0; at < count; at += hn::Lanes(d)) {
     const auto where = [&](int plane)
                            HWY_ATTR { return hn::LoadMaskBits(d, as_bytes(bits.plane(plane)) + at / 8); };
@@ -124,8 +123,7 @@ HWY_FLATTEN void place_pilots(const PdschPdu& pdu, int symbol, std::size_t layer
     PilotBits bits;
     bits.generate(pdu, symbol, first - pdu.ref_point_crb, prbs);
     for (int layer = 0; layer < pdu.nr_of_layers; ++layer)
-      write_pilots(bits, pdu.dmrs_ports[layer], !has_bit(pdu.pilot_pairs(), symbol), prbs * kPilotsPerPrb,
-                   out + layer * layer_stride);
+      write_pilots(bits, pdu.dmrs_ports[layer], prbs * kPilotsPerPrb, out + layer * layer_stride);
     out += prbs * kSubcarriersPerPrb;
   });
 }

@@ -91,9 +91,6 @@ PdschPdu as_pdsch(const PuschPdu& pdu) {
   PdschPdu same;
   static_cast<Pdu&>(same) = pdu;
   same.rb_bitmap.add(pdu.rb_start, pdu.rb_size);
-  int layer = 0;
-  for (PortMask left = pdu.ports(); left != 0; left &= left - 1)
-    same.dmrs_ports[layer++] = std::countr_zero(left);
   return same;
 }
 

@@ -9,18 +9,11 @@
 #include "nr/modulation/grid.h"
 
 /// One transmission of one transport block, in the words of FAPI's PUSCH and PDSCH PDUs (SCF 222). All have a
-/// normal prefix, one codeword, and DM-RS of type 1. PRBs count from the carrier's first. Whatever takes a
-/// PDU trusts it, so one from outside must first pass validator.h.
+/// normal prefix, one codeword, and DM-RS of type 1. PRBs count from point A. Whatever takes a PDU trusts it,
+/// so one from outside must first pass validator.h.
 namespace ranpool::nr {
 
-/// Of one PDU.
 inline constexpr int kMaxLayers = 4;
-/// Of type 1 (TS 38.211 table 6.4.1.1.3-1). A port's bit 0 negates every other pilot, bit 1 puts them on the
-/// odd subcarriers, and bit 2 negates the second symbol of each pair, so it needs double-symbol DM-RS.
-inline constexpr int kDmrsPorts = 8;
-/// On one PRB, of all its phones. The downlink has each port twice, by `scid`.
-inline constexpr int kMaxUplinkLayers = kDmrsPorts;
-inline constexpr int kMaxDownlinkLayers = 2 * kDmrsPorts;
 inline constexpr int kMaxPilotSymbols = 4;
 /// Of one layer.
 inline constexpr int kMaxElements = kMaxSubcarriers * kGridSymbols;
@@ -28,8 +21,6 @@ inline constexpr int kMaxElements = kMaxSubcarriers * kGridSymbols;
 /// Bit n stands for symbol n of the slot, or for subcarrier n of a PRB.
 using SymbolMask = unsigned;
 using SubcarrierMask = unsigned;
-/// Bit n stands for DM-RS port n.
-using PortMask = unsigned;
 
 inline constexpr SubcarrierMask kEverySubcarrier = 0xFFF;
 constexpr SubcarrierMask cdm_group_subcarriers(int group) { return 0x555U << group; }
@@ -62,16 +53,9 @@ struct Pdu {
   int scid = 0;
   /// 2: a DM-RS symbol has no data, and its pilots are 3 dB up. 1: its odd subcarriers have data.
   int num_dmrs_cdm_grps_no_data = 2;
-  /// The PRBs from point A, where the DM-RS sequence starts, to the carrier's first.
-  int offset_to_carrier = 0;
 
   constexpr SymbolMask symbols() const { return ((1U << nr_of_symbols) - 1) << start_symbol_index; }
   constexpr bool has_data_beside_pilots() const { return num_dmrs_cdm_grps_no_data == 1; }
-  /// The first symbol of each pair if the DM-RS is double-symbol, and otherwise 0.
-  constexpr SymbolMask pilot_pairs() const {
-    const SymbolMask firsts = dmrs_symb_pos & ~(dmrs_symb_pos << 1);
-    return (firsts | firsts << 1) == dmrs_symb_pos ? firsts : 0;
-  }
   /// Those with any data.
   constexpr SymbolMask data_symbols() const {
     return has_data_beside_pilots() ? symbols() : symbols() & ~dmrs_symb_pos;
@@ -114,17 +98,14 @@ struct PuschUci {
   bool operator==(const PuschUci&) const = default;
 };
 
+/// Layer i uses DM-RS port i.
 struct PuschPdu : Pdu {
   int rb_start = 0;
   int rb_size = 0;
   /// DFT-s-OFDM, with low-PAPR DM-RS and no group or sequence hopping.
   bool transform_precoding = false;
   PuschUci uci;
-  /// The layers take these in rising order. 0 stands for ports 0 and up.
-  PortMask dmrs_ports = 0;
 
-  constexpr PortMask first_ports() const { return (1U << nr_of_layers) - 1; }
-  constexpr PortMask ports() const { return dmrs_ports != 0 ? dmrs_ports : first_ports(); }
   constexpr int subcarriers() const { return rb_size * kSubcarriersPerPrb; }
   /// Resource elements with data or UCI.
   constexpr int elements() const { return rb_size * elements_per_prb(); }
@@ -185,9 +166,9 @@ struct PdschPdu : Pdu {
   static constexpr std::size_t kMaxReserved = 16;
 
   RbBitmap rb_bitmap;
-  /// For each layer, less 1000.
+  /// For each layer, less 1000. Ports 0 and 1 are on even subcarriers and 2 and 3 on odd ones.
   std::array<int, kMaxLayers> dmrs_ports = {0, 1, 2, 3};
-  /// The PRB at which the DM-RS sequence starts, counted from point A: 0, or the first of CORESET 0 for SIB1.
+  /// The PRB at which the DM-RS sequence starts: 0, or the first of CORESET 0 for SIB1.
   int ref_point_crb = 0;
   boost::container::static_vector<ReservedPattern, kMaxReserved> reserved;
 

@@ -6,7 +6,6 @@
 
 #include "nr/modulation/gold.h"
 #include "nr/modulation/low_papr.h"
-#include "nr/modulation/spin.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "nr/modulation/pilots.cpp"
@@ -151,14 +150,11 @@ HWY_NOINLINE HWY_FLATTEN void read_two(const PuschPdu& pdu, const PuschSamples& 
     const int own = std::min(kChunkPrbs, prbs - first);
     for (int at = 0; at < 2; ++at)
       samples.read(symbols[at] * prbs + first, own, 0, rows + at * kChunkRow, 2 * kChunkRow);
-    // The lowest subcarrier stands in for the one above the last pilot.
-    for (int row = 0; row < 2 * antennas && pattern.shift > 0; ++row)
-      rows[row * kChunkRow + own * kSubcarriersPerPrb] = rows[row * kChunkRow];
     const std::int32_t* chunk = sent.chunk(first * kPilotsPerPrb, own * kPilotsPerPrb);
     for (std::size_t group = 0; group < groups.size(); ++group) {
       for (int part = 0; part < 4 * antennas; part += kFloatLanes) {
-        read_part(rows + part / 4 * 2 * kChunkRow + group + pattern.shift, chunk, first * kPilotsPerPrb,
-                  own * kPilotsPerPrb, part, groups[group], sums[group]);
+        read_part(rows + part / 4 * 2 * kChunkRow + group, chunk, first * kPilotsPerPrb, own * kPilotsPerPrb,
+                  part, groups[group], sums[group]);
       }
     }
   }
@@ -202,8 +198,7 @@ HWY_NOINLINE HWY_FLATTEN void read_two(const PuschPdu& pdu, const PuschSamples& 
   }
 }
 
-/// For three or four symbols, of which `out` has the first two and `rest` the others. Of pairs, `out` has the
-/// first of each.
+/// For three or four symbols, of which `out` has the first two and `rest` the others.
 void fold(const PilotPattern& pattern, const PilotReadings& rest, PilotReadings& out) {
   const PilotPattern::Clock clock = pattern.clock();
   // Each symbol's part in the early and the late one.
@@ -213,11 +208,7 @@ void fold(const PilotPattern& pattern, const PilotReadings& rest, PilotReadings&
     shares[index] = hn::MulAdd(time, each_antenna<-1, -1, 1, 1>(), all(1.0F)) *
                     all(index < pattern.count ? 1.0F / pattern.count : 0);
   }
-  for (int index = 0; index < kMaxPilotSymbols && pattern.cover != 0; ++index) {
-    shares[index] = (index % 2 == 0 ? each_antenna<1, 1, 0, 0>() : each_antenna<0, 0, 1, 1>()) *
-                    all(index < 2 ? 0.5F : 0.5F * pattern.cover);
-  }
-  const float own_share = pattern.cover != 0 ? 0.5F : 2.0F / pattern.count;
+  const float own_share = 2.0F / pattern.count;
   Reading energies;
   for (int part = 0; part < 4 * out.antennas; part += kFloatLanes) {
     FloatVector energy = all(0.0F);
@@ -239,13 +230,6 @@ void fold(const PilotPattern& pattern, const PilotReadings& rest, PilotReadings&
     out.mean_power[antenna] = energies.lanes[4 * antenna] * out.scale * out.scale / (2 * out.count);
     out.empty_noise[antenna] = std::lerp(rest.empty_noise[antenna], out.empty_noise[antenna], own_share);
     out.zeros[antenna] = std::min(out.zeros[antenna], rest.zeros[antenna]);
-  }
-}
-
-void negate_odd(PilotReadings& readings) {
-  for (int pilot = 1; pilot < readings.count; pilot += 2) {
-    for (int part = 0; part < 4 * readings.antennas; part += kFloatLanes)
-      put(hn::Neg(get(readings.pilots[pilot], part)), readings.pilots[pilot], part);
   }
 }
 
@@ -306,26 +290,15 @@ SymbolMask silent_symbols(const PilotPattern& pattern, const SymbolPowers& power
 }  // namespace
 
 /// Returns the pattern's symbols that are silent.
-SymbolMask read_symbols(const PuschPdu& pdu, const PuschSamples& samples, PilotPattern& pattern, Iq* rows,
-                        std::span<PilotReadings> groups, std::span<PilotReadings> spares) {
+SymbolMask read_symbols(const PuschPdu& pdu, const PuschSamples& samples, const PilotPattern& pattern,
+                        Iq* rows, std::span<PilotReadings> groups, std::span<PilotReadings> spares) {
   SymbolPowers powers;
   read_two(pdu, samples, pattern, 0, rows, groups, powers);
   if (pattern.count > 2) read_two(pdu, samples, pattern, 2, rows, spares, powers);
-  if (pattern.cover != 0) {
-    PilotPattern seconds = pattern;
-    for (int& symbol : seconds.symbols) ++symbol;
-    read_two(pdu, samples, seconds, 0, rows, spares, powers);
-  }
-  const bool folds = pattern.count > 2 || pattern.cover != 0;
-  if (pattern.negates_odd) negate_odd(groups[0]);
-  if (pattern.negates_odd && folds) negate_odd(spares[0]);
-  if (pattern.count > 2) pattern.spin = take_out_spin(pattern, groups, spares);
   for (std::size_t group = 0; group < groups.size(); ++group) {
-    if (folds) fold(pattern, spares[group], groups[group]);
+    if (pattern.count > 2) fold(pattern, spares[group], groups[group]);
     if (!pattern.has_empty) guess_noise(pattern, groups[group]);
   }
-  // Two covers may cancel in one symbol of a pair.
-  if (pattern.cover != 0) return 0;
   return silent_symbols(pattern, powers, 1 / SentPilots::power(pdu), groups[0].count * groups[0].antennas);
 }
 
@@ -365,20 +338,11 @@ HWY_EXPORT(read_symbols);
 HWY_EXPORT(turn_readings);
 HWY_EXPORT(chunk_samples);
 
-PilotPattern::PilotPattern(const PuschPdu& pdu, SymbolMask heard, PortChoice ports)
-    : layers(ports.own == 0 ? pdu.nr_of_layers : std::popcount(ports.own)),
-      shift((ports.own & kSecondGroupPorts) != 0 ? 1 : 0),
-      negates_odd(layers == 1 && (ports.own & 0xAA) != 0),
-      cover(ports.all < 16   ? 0
-            : ports.own < 16 ? 1
-                             : -1),
-      has_empty(!pdu.has_data_beside_pilots() && groups() == 1 &&
-                (ports.all & (shift == 0 ? kSecondGroupPorts : ~kSecondGroupPorts)) == 0) {
-  const int all_symbols = std::popcount(heard);
-  if (cover != 0) heard = pdu.pilot_pairs();
+PilotPattern::PilotPattern(const PuschPdu& pdu, SymbolMask heard)
+    : layers(pdu.nr_of_layers), has_empty(!pdu.has_data_beside_pilots() && groups() == 1) {
   for (; heard != 0; heard &= heard - 1) symbols[count++] = std::countr_zero(heard);
   // With both groups free of data, a pilot has twice the power.
-  gain = 0.5F * static_cast<float>(all_symbols * pdu.num_dmrs_cdm_grps_no_data);
+  gain = 0.5F * static_cast<float>(count * pdu.num_dmrs_cdm_grps_no_data);
 }
 
 PilotPattern::Clock PilotPattern::clock() const {
@@ -391,7 +355,7 @@ PilotPattern::Clock PilotPattern::clock() const {
   }
   // From the symbols' mean, in units of their standard deviation.
   const float scale = 1 / std::sqrt(static_cast<float>(count * squares - sum * sum));
-  return {-(sum + (cover != 0 ? 0.5F * count : 0)) * scale, count * scale};
+  return {-sum * scale, count * scale};
 }
 
 void PilotReadings::copy_to(PilotReadings& other) const {
@@ -408,9 +372,9 @@ PilotReader::PilotReader(int layers)
   prepare_gold_tables();
 }
 
-PilotPattern PilotReader::read(const PuschPdu& pdu, const PuschSamples& samples, PortChoice ports) {
+PilotPattern PilotReader::read(const PuschPdu& pdu, const PuschSamples& samples) {
   for (SymbolMask heard = pdu.dmrs_symb_pos;;) {
-    PilotPattern pattern(pdu, heard, ports);
+    const PilotPattern pattern(pdu, heard);
     const SymbolMask silent = HWY_DYNAMIC_DISPATCH(read_symbols)(pdu, samples, pattern, samples_.data(),
                                                                  groups(pattern), spares(pattern));
     if (silent == 0) return pattern;

@@ -8,18 +8,6 @@
 
 namespace ranpool::nr {
 
-inline constexpr PortMask kSecondGroupPorts = 0xCC;
-constexpr bool has_pilots_in(const PuschPdu& pdu, int group) {
-  return (pdu.ports() & (group == 0 ? ~kSecondGroupPorts : kSecondGroupPorts)) != 0;
-}
-
-/// One or both ports of one CDM group and one cover in time, and all that send on the same PRBs. With none,
-/// it stands for all layers of a PDU that is alone, on ports 0 and up.
-struct PortChoice {
-  PortMask own = 0;
-  PortMask all = 0;
-};
-
 /// A PUSCH's DM-RS, as an estimator needs to know it.
 ///
 /// However many pilot symbols there are, they are folded into an *early* and a *late* one: the two ends of
@@ -31,24 +19,15 @@ struct PortChoice {
 /// estimated as a channel of its own.
 struct PilotPattern {
   /// Of the DM-RS symbols in `heard`.
-  PilotPattern(const PuschPdu& pdu, SymbolMask heard, PortChoice ports = {});
+  PilotPattern(const PuschPdu& pdu, SymbolMask heard);
 
   int count = 0;
   std::array<int, kMaxPilotSymbols> symbols{};
   int layers;
-  /// The readings of the second CDM group alone are taken as if the band began 1 subcarrier higher.
-  int shift;
-  /// Of an odd port alone.
-  bool negates_odd;
-  /// If ports differ by their cover in time, `symbols` are the first of each pair, and the second is added
-  /// times this. Otherwise 0.
-  int cover;
   /// The subcarrier above each pilot carries nothing.
   bool has_empty;
   /// An element's noise over that of a reading in a folded symbol.
   float gain;
-  /// The turn from one symbol to the next that has been taken out of the readings before they were folded.
-  float spin = 0;
 
   int groups() const { return layers > 2 ? 2 : 1; }
   /// In each group.
@@ -130,7 +109,7 @@ class PilotReader {
 
   /// Fills `groups`. A pilot symbol that is silent while another is heard is left out of them and of the
   /// pattern.
-  PilotPattern read(const PuschPdu& pdu, const PuschSamples& samples, PortChoice ports = {});
+  PilotPattern read(const PuschPdu& pdu, const PuschSamples& samples);
   std::span<PilotReadings> groups(const PilotPattern& pattern) {
     return std::span(readings_).first(pattern.groups());
   }

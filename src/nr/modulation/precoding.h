@@ -14,9 +14,6 @@ struct Precoding {
   /// The root mean square of a layer's data, and of its pilots, before the weights.
   float data_amplitude = 1;
   float dmrs_amplitude = 1;
-  /// Which of the carrier's kMaxDownlinkLayers ports is the first of these. A radio with more antennas than
-  /// ports forms a beam for each.
-  int first_port = 0;
 };
 
 }  // namespace ranpool::nr

@@ -1,6 +1,6 @@
 #include "nr/modulation/scrambler.h"
 
-#include "nr/modulation/gold_tables.h"
+#include "nr/modulation/gold.h"
 
 namespace ranpool::nr {
 
@@ -8,7 +8,6 @@ Scrambler::Scrambler(int layers) : coded_(8 * plane_words(kMaxElements * layers)
 
 BitPlanes Scrambler::encode(const Pdu& pdu, const TransportFormat& format, Bytes block) {
   const BitPlanes coded{coded_.data(), plane_words(format.symbols)};
-  expect_gold(pdu.scrambling_seed(), format.qm, format.symbols);
   nr::encode(format, pdu.rv_index, block, coded);
   scramble(pdu, format.symbols, coded);
   return coded;

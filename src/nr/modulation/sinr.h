@@ -10,9 +10,7 @@ float sinr_of_separated_layers(const PuschPdu& pdu, const Track& track);
 
 /// The same for any number. One layer has nothing to be separated from.
 inline float equalised_sinr(const Equaliser& equaliser) {
-  return equaliser.pdu.nr_of_layers == 1 && equaliser.filter.separated[0] == nullptr
-             ? equaliser.snr
-             : equaliser.separated_sinr;
+  return equaliser.pdu.nr_of_layers == 1 ? equaliser.snr : equaliser.separated_sinr;
 }
 
 }  // namespace ranpool::nr

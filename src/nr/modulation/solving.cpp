@@ -52,48 +52,8 @@ class SoftScale {
   FloatVector least_;
 };
 
-/// In place of a Matching, for layers that have been separated already. Their equations have no cross terms.
-template <int Layers>
-class Rereading {
- public:
-  struct Equations {
-    ComplexVector right[Layers];
-    FloatVector diagonal[Layers];
-
-    HWY_INLINE Separated<Layers> solve(FloatVector /*noise*/) const {
-      Separated<Layers> out;
-      for (int layer = 0; layer < Layers; ++layer) {
-        out.matched[layer] = right[layer];
-        out.gain[layer] = diagonal[layer];
-        out.scale[layer] = all(1.0F);
-      }
-      return out;
-    }
-  };
-
-  HWY_INLINE Rereading(const MatchedFilter& filter, SampleWindow& /*window*/, int symbol, unsigned first,
-                       int /*count*/)
-      : planes_(filter.separated), at_(3 * symbol * kStride + first) {}
-
-  HWY_INLINE Equations next() {
-    Equations out;
-    for (int layer = 0; layer < Layers; ++layer) {
-      out.right[layer] = load(planes_[layer] + at_, kStride);
-      out.diagonal[layer] = hn::LoadU(Floats(), planes_[layer] + at_ + 2 * kStride);
-    }
-    at_ += kFloatLanes;
-    return out;
-  }
-
- private:
-  static constexpr std::size_t kStride = MatchedFilter::kSeparatedStride;
-
-  std::array<const float*, kMaxLayers> planes_;
-  std::size_t at_;
-};
-
 /// A method for `equalise_stretches`, which solves each element's normal equations.
-template <int Layers, class Source = Matching<Layers, true>>
+template <int Layers>
 class BySolving {
  public:
   static constexpr int kLayers = Layers;
@@ -106,13 +66,13 @@ class BySolving {
         scale_(equaliser.pdu.qam_mod_order, kTrackedConfidence[equaliser.pdu.qam_mod_order / 2 - 1]) {}
 
   HWY_INLINE void equalise(int symbol, unsigned first, int count, EqualisedSymbols out) {
-    Source matching(filter_, window_, symbol, first, count);
+    Matching<Layers, true> matching(filter_, window_, symbol, first, count);
     const FloatVector noise = all(filter_.noise[symbol]);
     scale_.start_symbol(filter_.noise[symbol], filter_.correction[symbol]);
     // A vector ahead, since the processor does not look far enough to overlap two of these long steps.
     Separated<Layers> layers = matching.next().solve(noise);
     for (; count > kFloatLanes; count -= kFloatLanes, out = out + kFloatLanes * Layers) {
-      const auto next = matching.next();
+      const NormalEquations<Layers> next = matching.next();
       scale_.put(layers, out);
       layers = next.solve(noise);
     }
@@ -127,7 +87,7 @@ class BySolving {
 
 /// An MMSE equaliser on each subcarrier, and then the inverse DFT, which spreads the errors evenly over the
 /// symbol. `memory` has room for two padded symbols.
-template <class Source>
+template <bool Drifts>
 HWY_NOINLINE void equalise_transformed(const Equaliser& equaliser, const DataElements& elements,
                                        Complex* memory, EqualisedSymbols out) {
   const MatchedFilter& filter = equaliser.filter;
@@ -140,9 +100,9 @@ HWY_NOINLINE void equalise_transformed(const Equaliser& equaliser, const DataEle
     const Stretch stretch = stretches.next();
     const FloatVector noise = all(filter.noise[stretch.symbol]);
     FloatVector errors = all(0.0F);
-    Source matching(filter, window, stretch.symbol, 0, row);
+    Matching<1, Drifts> matching(filter, window, stretch.symbol, 0, row);
     for (int at = 0; at < row; at += kFloatLanes) {
-      const auto heard = matching.next();
+      const NormalEquations<1> heard = matching.next();
       const FloatVector weight = all(1.0F) / (heard.diagonal[0] + noise);
       const ComplexVector value = heard.right[0] * weight;
       hn::StoreInterleaved2(value.re, value.im, Floats(), reinterpret_cast<float*>(spread + at));
@@ -169,16 +129,10 @@ void solve_elements(const Equaliser& equaliser, const DataElements& elements, Co
   static constexpr std::array kByLayers = {equalise_stretches<BySolving<1>>, equalise_stretches<BySolving<2>>,
                                            equalise_stretches<BySolving<3>>,
                                            equalise_stretches<BySolving<4>>};
-  static constexpr std::array kSeparated = {
-      equalise_stretches<BySolving<1, Rereading<1>>>, equalise_stretches<BySolving<2, Rereading<2>>>,
-      equalise_stretches<BySolving<3, Rereading<3>>>, equalise_stretches<BySolving<4, Rereading<4>>>};
-  const bool is_separated = equaliser.filter.separated[0] != nullptr;
   if (!equaliser.pdu.transform_precoding)
-    return (is_separated ? kSeparated : kByLayers)[equaliser.pdu.nr_of_layers - 1](equaliser, elements, out);
-  if (is_separated) return equalise_transformed<Rereading<1>>(equaliser, elements, transformed, out);
-  (equaliser.filter.tile.drifts
-       ? equalise_transformed<Matching<1, true>>
-       : equalise_transformed<Matching<1, false>>)(equaliser, elements, transformed, out);
+    return kByLayers[equaliser.pdu.nr_of_layers - 1](equaliser, elements, out);
+  (equaliser.filter.tile.drifts ? equalise_transformed<true>
+                                : equalise_transformed<false>)(equaliser, elements, transformed, out);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE

@@ -60,18 +60,7 @@ Fault symbols_fault(const Pdu& pdu) {
 Fault shared_fault(const Pdu& pdu) {
   if (const Fault fault = identity_fault(pdu)) return fault;
   if (const Fault fault = codeword_fault(pdu)) return fault;
-  if (outside(pdu.offset_to_carrier, 0, kMaxOffsetToCarrier))
-    return PduFault{"offset_to_carrier", "must be 0 to 2199"};
   return symbols_fault(pdu);
-}
-
-Fault port_fault(const Pdu& pdu, int port) {
-  if (outside(port, 0, kDmrsPorts - 1)) return PduFault{"dmrs_ports", "must be 0 to 7"};
-  if (has_bit(port, 1) && pdu.has_data_beside_pilots())
-    return PduFault{"dmrs_ports", "must be 0, 1, 4 or 5 with data beside the pilots"};
-  if (has_bit(port, 2) && pdu.pilot_pairs() == 0)
-    return PduFault{"dmrs_ports", "must be 0 to 3, unless the DM-RS symbols come in pairs"};
-  return {};
 }
 
 /// `elements` are left for the block.
@@ -150,13 +139,8 @@ Fault reserved_fault(const PdschPdu& pdu, SubcarrierMask pilots) {
 
 std::optional<PduFault> find_fault(const PuschPdu& pdu, int antennas, const PuschCapability& capability) {
   if (const Fault fault = shared_fault(pdu)) return fault;
-  if (outside(antennas, 1, capability.antennas) || !std::has_single_bit<unsigned>(antennas))
-    return PduFault{"antennas", "must be 1, 2 or 4, or up to 64 at a site that equalises"};
-  if (std::popcount(pdu.ports()) != pdu.nr_of_layers)
-    return PduFault{"dmrs_ports", "must have one for each layer"};
-  for (PortMask left = pdu.dmrs_ports; left != 0; left &= left - 1) {
-    if (const Fault fault = port_fault(pdu, std::countr_zero(left))) return fault;
-  }
+  if (outside(antennas, 1, capability.antennas) || antennas == 3)
+    return PduFault{"antennas", "must be 1, 2 or 4, and no more than the receiver has"};
   if (pdu.nr_of_layers > std::min(antennas, capability.layers))
     return PduFault{"nr_of_layers", "must be no more than the antennas, or than the receiver separates"};
   if (outside(pdu.rb_start, 0, kMaxGridPrbs - 1)) return PduFault{"rb_start", "must be 0 to 274"};
@@ -173,15 +157,15 @@ std::optional<PduFault> find_fault(const PdschPdu& pdu) {
   if (const Fault fault = shared_fault(pdu)) return fault;
   if (pdu.rb_bitmap.end() > kMaxGridPrbs) return PduFault{"rb_bitmap", "must name PRBs 0 to 274"};
   if (pdu.rb_bitmap.count() == 0) return PduFault{"rb_bitmap", "must have at least one PRB"};
-  if (outside(pdu.ref_point_crb, 0, pdu.offset_to_carrier + pdu.rb_bitmap.first()))
+  if (outside(pdu.ref_point_crb, 0, pdu.rb_bitmap.first()))
     return PduFault{"ref_point_crb", "must be from 0 to the first allocated PRB"};
   unsigned ports = 0;
   SubcarrierMask pilots = 0;
   for (const int port : std::span(pdu.dmrs_ports).first(pdu.nr_of_layers)) {
-    if (const Fault fault = port_fault(pdu, port)) return fault;
-    if (has_bit(ports, port)) return PduFault{"dmrs_ports", "must differ"};
+    if (outside(port, 0, 2 * pdu.num_dmrs_cdm_grps_no_data - 1) || has_bit(ports, port))
+      return PduFault{"dmrs_ports", "must differ, and be 0 to 3, or 0 and 1 with data beside the pilots"};
     ports |= 1U << port;
-    pilots |= cdm_group_subcarriers(port / 2 % 2);
+    pilots |= cdm_group_subcarriers(port / 2);
   }
   if (const Fault fault = reserved_fault(pdu, pilots)) return fault;
   return rate_matching_fault(pdu, pdu.elements());
@@ -191,8 +175,6 @@ std::optional<PduFault> find_fault(const PdschPdu& pdu, const Precoding& precodi
   if (const Fault fault = find_fault(pdu)) return fault;
   if (outside(precoding.ports, pdu.nr_of_layers, kMaxPorts))
     return PduFault{"ports", "must be from nr_of_layers to 4"};
-  if (outside(precoding.first_port, 0, kMaxDownlinkLayers - precoding.ports))
-    return PduFault{"first_port", "must leave all ports within 0 to 15"};
   // False for what is not a number.
   const auto is_small = [](float value) { return std::abs(value) <= 16; };
   for (const auto& [field, amplitude] : {std::pair{"data_amplitude", precoding.data_amplitude},

@@ -17,7 +17,7 @@ struct PduFault {
 
 /// What a receiver is built for. Less takes less memory, and less time to set up.
 struct PuschCapability {
-  /// A power of 2.
+  /// 1, 2 or 4.
   int antennas = kMaxAntennas;
   int layers = kMaxLayers;
   bool transform_precoding = true;

@@ -1,2 +1,2 @@
-ranpool_library(air ranpool::site_signal ranpool::history ranpool::protocol)
+ranpool_library(air ranpool::ru_signal ranpool::history)
 target_link_libraries(ranpool_air PRIVATE ranpool::highway)

@@ -4,7 +4,7 @@
 
 #include "phy/phy.h"
 #include "rig/air/propagation.h"
-#include "site/radio.h"
+#include "ru/radio.h"
 
 /// The air between one site's devices and its antenna: device transmitters, the channel, and a listener for
 /// the downlink.
@@ -45,6 +45,6 @@ void prepare_thread_for_air(const phy::Config& phy);
 
 /// A radio for one site. `devices` must outlive it. Working memory belongs to the calling thread, so a radio
 /// per site is cheap.
-std::unique_ptr<site::Radio> make_radio(const AirConfig& config, Devices& devices);
+std::unique_ptr<ru::Radio> make_radio(const AirConfig& config, Devices& devices);
 
 }  // namespace ranpool::rig

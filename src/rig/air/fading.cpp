@@ -24,7 +24,7 @@ constexpr int kTapLanes = nr::kMaxFloatLanes;
 /// A tap is a polynomial in time through the slot, which is within -35 dB of its sinusoids at 400 Hz.
 constexpr int kTerms = 3;
 /// For each antenna and term, the taps' real parts and then their imaginary ones.
-using Taps = float[nr::kMaxArrayAntennas][kTerms][2 * kTapLanes];
+using Taps = float[nr::kMaxAntennas][kTerms][2 * kTapLanes];
 
 /// In slots, from the middle of this one.
 constexpr float time_of(int symbol) { return (symbol + 0.5F) / nr::kGridSymbols - 0.5F; }
@@ -113,11 +113,8 @@ HWY_INLINE ComplexVector values_of(const nr::PuschPdu& pdu, const phy::Signal& s
   if (!nr::has_bit(pdu.dmrs_symb_pos, symbol)) return values;
   const ComplexVector pilots =
       levels_of(points, 1) * all(pdu.has_data_beside_pilots() ? nr::unit_level(2) : nr::kPilotLevel);
-  nr::PortMask ports = pdu.ports();
-  for (; layer > 0; --layer) ports &= ports - 1;
-  const bool is_on_odd = nr::has_bit(std::countr_zero(ports), 1);
-  const ComplexVector& odd = is_on_odd ? pilots : values;
-  const ComplexVector& even = is_on_odd ? values : pilots;
+  const ComplexVector& odd = layer < 2 ? values : pilots;
+  const ComplexVector& even = layer < 2 ? pilots : values;
   return {hn::OddEven(odd.re, even.re), hn::OddEven(odd.im, even.im)};
 }
 
@@ -142,8 +139,6 @@ HWY_INLINE void pass_through(const DelayLine& line, int subcarrier, const Taps* 
   }
   for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
     const FloatVector time = all(time_of(symbol));
-    // An array has too many rows for the processor to follow.
-    __builtin_prefetch(noise + symbol * row - nr::kMaxFloatLanes);
     ComplexVector heard = widen(load_pairs(noise + symbol * row));
     for (int layer = 0; layer < kLayers; ++layer) {
       ComplexVector channel = terms[layer][kUsed - 1];
@@ -156,7 +151,7 @@ HWY_INLINE void pass_through(const DelayLine& line, int subcarrier, const Taps* 
 
 template <int kLayers, bool kFades>
 void fade_layers(FadingPath path, const phy::Pusch& pusch, const phy::Signal& given, const nr::Iq* noise,
-                 nr::Iq* out, std::size_t stride) {
+                 nr::Iq* out) {
   // Copies, which the stores cannot change.
   const nr::PuschPdu pdu = pusch.pdu;
   const phy::Signal signal = given;
@@ -189,18 +184,16 @@ void fade_layers(FadingPath path, const phy::Pusch& pusch, const phy::Signal& gi
   ComplexVector delay = slope == 0 ? all(nr::Complex(1)) : Ramp(slope).next();
   const ComplexVector delay_step = all(std::polar(1.0F, -slope * kFloatLanes));
   for (int at = last; at >= 0; at -= kFloatLanes, delay = delay * delay_step) {
-    const FloatVector inside =
-        hn::IfThenElseZero(hn::FirstN(Floats(), std::min(row - at, kFloatLanes)), all(1.0F));
     ComplexVector sent[nr::kGridSymbols][kLayers];
     for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
-      const ComplexVector turn = delay * all(rotations[symbol]) * inside;
+      const ComplexVector turn = delay * all(rotations[symbol]);
       for (int layer = 0; layer < kLayers; ++layer)
         sent[symbol][layer] = values_of(pdu, signal, layer, symbol, symbol * row + at) * turn;
     }
     for (int antenna = 0; antenna < path.antennas; ++antenna) {
-      const std::size_t first = antenna * nr::kGridSymbols * stride + at;
+      const std::size_t first = antenna * nr::kGridSymbols * row + at;
       pass_through<kLayers, kFades ? kTerms : 1>(line, pdu.rb_start * nr::kSubcarriersPerPrb + at, taps,
-                                                 antenna, sent, stride, noise + first, out + first);
+                                                 antenna, sent, row, noise + first, out + first);
     }
   }
 }
@@ -208,13 +201,13 @@ void fade_layers(FadingPath path, const phy::Pusch& pusch, const phy::Signal& gi
 }  // namespace
 
 void fade_grid(const FadingPath& path, const phy::Pusch& pusch, const phy::Signal& signal,
-               const nr::Iq* noise, nr::Iq* out, std::size_t stride) {
+               const nr::Iq* noise, nr::Iq* out) {
   static constexpr std::array kFlat = {fade_layers<1, false>, fade_layers<2, false>, fade_layers<3, false>,
                                        fade_layers<4, false>};
   static constexpr std::array kFading = {fade_layers<1, true>, fade_layers<2, true>, fade_layers<3, true>,
                                          fade_layers<4, true>};
   const auto& by_layers = path.propagation.model == Propagation::Model::kFlat ? kFlat : kFading;
-  by_layers[pusch.pdu.nr_of_layers - 1](path, pusch, signal, noise, out, stride);
+  by_layers[pusch.pdu.nr_of_layers - 1](path, pusch, signal, noise, out);
 }
 
 }  // namespace ranpool::rig::HWY_NAMESPACE
@@ -230,8 +223,8 @@ nr::Complex draw_flat_gain(float amplitude, Random& random) {
 }
 
 void fade(const FadingPath& path, const phy::Pusch& pusch, const phy::Signal& signal, const nr::Iq* noise,
-          nr::Iq* out, std::size_t stride) {
-  HWY_DYNAMIC_DISPATCH(fade_grid)(path, pusch, signal, noise, out, stride);
+          nr::Iq* out) {
+  HWY_DYNAMIC_DISPATCH(fade_grid)(path, pusch, signal, noise, out);
 }
 
 }  // namespace ranpool::rig

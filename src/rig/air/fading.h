@@ -22,9 +22,8 @@ struct FadingPath {
 nr::Complex draw_flat_gain(float amplitude, Random& random);
 
 /// Writes each antenna's 14 symbols in turn: `noise` plus what became of `signal`. Both are followed by
-/// nr::kPadding, and have their symbols `stride` apart. They may be the same, and must be if that leaves
-/// gaps.
+/// nr::kPadding.
 void fade(const FadingPath& path, const phy::Pusch& pusch, const phy::Signal& signal, const nr::Iq* noise,
-          nr::Iq* out, std::size_t stride);
+          nr::Iq* out);
 
 }  // namespace ranpool::rig

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <span>
 
 #include "phy/link_curve.h"
 #include "phy/phy.h"
@@ -30,9 +29,6 @@ class LinkModel {
   struct Sender {
     int layers;
     int subcarrier_spacing;
-    /// On its PRBs, with those of other phones. 0 if it has them to itself.
-    int all_layers = 0;
-    bool double_symbol = false;
   };
   /// link_losses.inc has a row for each of these receivers, for each of these channels, for each of these
   /// MCSs. A row has a Loss for each of these PRB counts.
@@ -53,10 +49,9 @@ class LinkModel {
   /// layer_losses.inc has one for each receiver: the decibels that equalising at the radio adds, by channel.
   using LayerRow = std::array<float, kChannels.size()>;
 
-  LinkModel(const phy::Config& config, const Propagation& propagation, Sender sender = {1, 1, 0, false});
-  /// For transmissions with the antennas, layers and spacing of this one. `sharing` is UplinkSection's.
-  static LinkModel of(const phy::Pusch& pusch, const Propagation& propagation,
-                      std::span<const phy::Pusch> sharing = {});
+  LinkModel(const phy::Config& config, const Propagation& propagation, Sender sender = {1, 1});
+  /// For transmissions with the antennas, layers and spacing of this one.
+  static LinkModel of(const phy::Pusch& pusch, const Propagation& propagation);
 
   /// As phy::block_error_rate.
   double block_error_rate(int mcs, int prbs, double snr_db, double variation_db) const;
@@ -74,28 +69,20 @@ class LinkModel {
   double equivalent_snr_db(std::uint64_t seed, const phy::Pusch& pusch, double snr_db) const;
 
  private:
-  bool has_losses() const { return rows_ != nullptr || antennas_ > 0; }
-  void find_rows(const phy::Config& config);
   Loss loss(int mcs, int prbs) const;
-  /// Arrays and shared PRBs have too many shapes for a table, so a formula is fitted to `bench_phy_tables
-  /// arrays`.
-  Loss joint_loss(int mcs, int prbs) const;
   /// With the slot's variation in it.
   phy::Waterfall curve(phy::Waterfall still, int mcs, int prbs, double variation_db) const;
   double error_rate(phy::Waterfall fall, double snr_db) const;
   double with_doppler_db(double snr_db) const;
 
   Sender sender_;
-  Propagation::Model model_;
-  /// 0 unless the losses are `joint_loss`.
-  int antennas_ = 0;
-  /// Null then, and for a still channel and one antenna.
+  /// Null for a still channel and one antenna.
   const Row* rows_ = nullptr;
   /// Fades go by hertz, so a block at 15 kHz counts half its PRBs in rows for 30 kHz.
   bool halves_prbs_ = false;
   bool fades_ = false;
   float layers_loss_db_ = 0;
-  /// What the receiver cannot follow, as a share of the signal's power.
+  /// What the receiver cannot follow through the slot, as a share of the signal's power.
   double doppler_noise_ = 0;
   /// A user keeps its fade for this long.
   Slot coherent_slots_ = 1;

@@ -3,7 +3,7 @@
 #include <random>
 
 #include "base/error.h"
-#include "rig/application/released_cursors.h"
+#include "rig/released/cursors.h"
 
 namespace ranpool::rig {
 namespace {

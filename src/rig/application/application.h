@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "api/ends/delivery_log.h"
+#include "daemon/ends/delivery_log.h"
 #include "rig/application/downlink_source.h"
 #include "rig/application/ledger_files.h"
 #include "rig/application/ledger_memory.h"

@@ -2,11 +2,9 @@
 
 #include <utility>
 
-#include "api/ends/submit_record.h"
+#include "daemon/ends/submit_record.h"
 #include "history/digest.h"
-#include "protocol/pdsch_wire.h"
 #include "rig/application/real_pdsch.h"
-#include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/site_loads.h"
 
 namespace ranpool::rig {
@@ -22,10 +20,9 @@ DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Rec
       sites_(scenario.settings.sites),
       bytes_(scenario.settings.prbs * scenario.settings.dl_layers * nr::kDataElementsPerPrb) {
   const protocol::Settings& settings = scenario.settings;
-  blocks_.reserve(protocol::kMaxDownlinkBlocks);
-  const auto has_special = [](const CarrierKind& kind) { return kind.carrier.special_slot.downlink > 0; };
-  if (scenario.traffic.whole_pdsch_share > 0 || std::ranges::any_of(carrier_kinds(settings), has_special)) {
-    pdschs_.reserve(protocol::kMaxDownlinkBlocks);
+  blocks_.reserve(settings.prbs);
+  if (scenario.traffic.whole_pdsch_share > 0) {
+    pdschs_.reserve(settings.prbs);
     encoder_.emplace(settings.phy);
   }
   for (int index = upper; index < settings.sites; index += settings.uppers) site_at(index);
@@ -62,43 +59,35 @@ std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, 
   blocks_.clear();
   pdschs_.clear();
   slot_ = slot;
-  room_ = {settings, carrier, Direction::kDownlink, slot, demand.sharing()};
-  is_shared_ = demand.sharing().users > 1;
+  prbs_ = settings.prbs_of(carrier);
+  next_prb_ = 0;
   next_byte_ = 0;
   demand.serve(*this);
   return blocks_;
 }
 
-int DownlinkSource::free_prbs(int layers) const {
-  return blocks_.size() < protocol::kMaxDownlinkBlocks ? room_.free_prbs(layers) : 0;
-}
+int DownlinkSource::free_prbs() const { return prbs_ - next_prb_; }
 
 const phy::Pdsch& DownlinkSource::add_whole_pdu(const upper::DownlinkBlock& block, Random random) {
   const CarrierId carrier = scenario_.settings.carrier_of(block.user);
   phy::Pdsch& pdsch = pdschs_.emplace_back();
   phy::expand(block.short_form(), carrier, scenario_.settings.carrier(carrier).numerology(), slot_, pdsch);
-  room_.shape().is_partial() ? room_.shape().fit(pdsch.pdu)
-                             : make_realistic(pdsch, block.mcs, random, is_shared_);
+  make_realistic(pdsch, block.mcs, random);
   return pdsch;
 }
 
 void DownlinkSource::place(const NewBlock& block) {
-  const auto [first_prb, first_layer] = room_.take(block.prbs, block.layers);
   upper::DownlinkBlock sent{.user = block.user,
-                            .first_prb = static_cast<std::uint16_t>(first_prb),
+                            .first_prb = static_cast<std::uint16_t>(next_prb_),
                             .prbs = static_cast<std::uint16_t>(block.prbs),
                             .mcs = static_cast<std::uint8_t>(block.mcs),
-                            .layers = static_cast<std::uint8_t>(block.layers),
-                            .first_layer = static_cast<std::uint8_t>(first_layer),
-                            .double_symbol = block.double_symbol};
+                            .layers = static_cast<std::uint8_t>(block.layers)};
   const std::uint64_t seed = mix(mix(mix(scenario_.seed, kPayloadLabel), block.user), slot_);
-  if (Random random(~seed);
-      encoder_ && (room_.shape().is_partial() || random.uniform() < scenario_.traffic.whole_pdsch_share))
+  if (Random random(~seed); encoder_ && random.uniform() < scenario_.traffic.whole_pdsch_share)
     sent.pdsch = &add_whole_pdu(sent, random);
-  const MutableBytes bytes(
-      &bytes_[next_byte_],
-      sent.pdsch != nullptr ? sent.pdsch->pdu.tb_size
-                            : phy::short_block_bytes(sent.prbs, sent.mcs, sent.layers, sent.double_symbol));
+  const MutableBytes bytes(&bytes_[next_byte_],
+                           sent.pdsch != nullptr ? sent.pdsch->pdu.tb_size
+                                                 : phy::short_block_bytes(sent.prbs, sent.mcs, sent.layers));
   history::fill_payload(seed, bytes);
   sent.bytes = bytes;
   if (encoder_ && sent.pdsch != nullptr) {
@@ -107,12 +96,10 @@ void DownlinkSource::place(const NewBlock& block) {
   } else {
     history::Submit submit{slot_, sent.user, sent.first_prb, sent.prbs, sent.mcs, seed, false, sent.layers};
     submit.is_15_khz = scenario_.settings.carrier(scenario_.settings.carrier_of(sent.user)).scs_khz == 15;
-    submit.follows = is_shared_ && !blocks_.empty();
-    submit.first_layer = sent.first_layer;
-    submit.double_symbol = sent.double_symbol;
     history_.record(submit);
   }
   blocks_.push_back(sent);
+  next_prb_ += block.prbs;
   next_byte_ += bytes.size();
 }
 

@@ -4,7 +4,6 @@
 
 #include "phy/pdsch_digest.h"
 #include "rig/traffic/model_demand.h"
-#include "rig/traffic/slot_room.h"
 #include "upper/endpoint.h"
 
 namespace ranpool::rig {
@@ -32,7 +31,7 @@ class DownlinkSource final : private Grid {
 
   /// Made when it is first needed.
   Site& site_at(int index);
-  int free_prbs(int layers) const override;
+  int free_prbs() const override;
   // A demand offers each user once a slot.
   bool accepts(UserId /*user*/) const override { return true; }
   void pass_over(UserId /*user*/) override {}
@@ -54,8 +53,8 @@ class DownlinkSource final : private Grid {
   std::vector<upper::DownlinkBlock> blocks_;
   std::vector<std::uint8_t> bytes_;
   Slot slot_ = 0;
-  SlotRoom room_;
-  bool is_shared_ = false;
+  int prbs_ = 0;
+  int next_prb_ = 0;
   std::size_t next_byte_ = 0;
 };
 

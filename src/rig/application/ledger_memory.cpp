@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "api/ends/delivery_log.h"
 #include "base/error.h"
+#include "daemon/ends/delivery_log.h"
 
 namespace ranpool::rig {
 namespace {

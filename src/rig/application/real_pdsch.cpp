@@ -24,16 +24,13 @@ nr::Precoding codebook_entry(const nr::PdschPdu& pdu, int beam) {
 
 }  // namespace
 
-void make_realistic(phy::Pdsch& pdsch, int mcs, Random random, bool is_shared) {
+void make_realistic(phy::Pdsch& pdsch, int mcs, Random random) {
   const auto below = [&](int limit) { return static_cast<int>(random() % limit); };
   nr::PdschPdu& pdu = pdsch.pdu;
-  // Users on the same PRBs must have the same symbols and pilots.
-  if (!is_shared) {
-    pdu.start_symbol_index = 1 + below(2);
-    pdu.nr_of_symbols = nr::kGridSymbols - pdu.start_symbol_index;
-    if (below(2) == 0) pdu.dmrs_symb_pos |= 1U << 7;
-    if (pdu.nr_of_layers <= 2) pdu.num_dmrs_cdm_grps_no_data = 1 + below(2);
-  }
+  pdu.start_symbol_index = 1 + below(2);
+  pdu.nr_of_symbols = nr::kGridSymbols - pdu.start_symbol_index;
+  if (below(2) == 0) pdu.dmrs_symb_pos |= 1U << 7;
+  if (pdu.nr_of_layers <= 2) pdu.num_dmrs_cdm_grps_no_data = 1 + below(2);
   pdu.rv_index = below(4);
   const int bits = nr::transport_block_size(nr::kMcsTable[mcs], pdu.rb_bitmap.count() * pdu.nr_of_layers,
                                             pdu.elements_per_prb());
@@ -43,8 +40,7 @@ void make_realistic(phy::Pdsch& pdsch, int mcs, Random random, bool is_shared) {
   // As for tracking: every fourth subcarrier of symbols 4 and 8.
   if (random.uniform() < kShareWithCsiRs)
     pdu.reserved.push_back({{0, nr::kMaxGridPrbs}, 1U << 4 | 1U << 8, 0x111U << below(4)});
-  // Each of those has beams of its own.
-  if (!is_shared) pdsch.precoding = codebook_entry(pdu, below(nr::kMaxPorts));
+  pdsch.precoding = codebook_entry(pdu, below(nr::kMaxPorts));
 }
 
 }  // namespace ranpool::rig

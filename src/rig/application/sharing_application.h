@@ -1,7 +1,7 @@
 #pragma once
 
-#include "api/ends/delivery_log.h"
-#include "api/ends/served_log.h"
+#include "daemon/ends/delivery_log.h"
+#include "daemon/ends/served_log.h"
 #include "rig/application/downlink_source.h"
 
 namespace ranpool::rig {

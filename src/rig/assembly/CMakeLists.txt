@@ -1,1 +1,1 @@
-ranpool_library(assembly ranpool::cell ranpool::application ranpool::server ranpool::site ranpool::upper)
+ranpool_library(assembly ranpool::cell ranpool::application ranpool::server ranpool::ru ranpool::upper)

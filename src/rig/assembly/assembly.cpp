@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include "api/ends/owning_node.h"
-#include "rig/air/crew.h"
+#include "daemon/ends/owning_node.h"
 #include "rig/application/application.h"
 #include "rig/application/sharing_application.h"
 #include "rig/cell/fapi_cell.h"
+#include "ru/kept_memory.h"
+#include "ru/radio_unit.h"
 #include "server/server.h"
-#include "site/kept_memory.h"
-#include "site/radio_unit.h"
 #include "upper/endpoint.h"
 
 namespace ranpool::rig {
@@ -21,22 +20,24 @@ std::size_t kept_at(const Scenario& scenario, Bytes surviving = {}) {
          (scenario.mac == Simulation::Mac::kFapi ? FapiCell::surviving_bytes(scenario) : 0);
 }
 
-std::unique_ptr<site::Mac> make_fapi_cell(const Scenario& scenario, int site, node::Host& host, Cell& cell,
-                                          MutableBytes surviving) {
+std::unique_ptr<ru::Mac> make_fapi_cell(const Scenario& scenario, int site, node::Host& host, Cell& cell,
+                                        MutableBytes surviving) {
   if (scenario.mac != Simulation::Mac::kFapi) return nullptr;
   return std::make_unique<FapiCell>(
       scenario, site, host.history(), cell, surviving.subspan(Cell::surviving_bytes(scenario, surviving)),
-      site::KeptMemory::has_users(surviving.subspan(kept_at(scenario, surviving))));
+      ru::KeptMemory::has_users(surviving.subspan(kept_at(scenario, surviving))));
 }
 
 struct SiteRig {
   SiteRig(const Scenario& scenario, const protocol::Settings& settings, int site, node::Host& host,
-          MutableBytes surviving, AirCrew* crew)
+          MutableBytes surviving)
       : cell(scenario, site, host.history(), host.counters(), surviving),
         fapi(make_fapi_cell(scenario, site, host, cell, surviving)),
-        radio(crew != nullptr ? crew->make_radio(cell) : make_radio(air_of(scenario), cell)),
-        product(site::make_radio_unit(settings, site, host, fapi ? *fapi : cell, *radio,
-                                      surviving.subspan(kept_at(scenario, surviving)))),
+        radio(make_radio({scenario.settings.phy, scenario.settings.prbs, scenario.time_samples, scenario.seed,
+                          scenario.propagation},
+                         cell)),
+        product(ru::make_radio_unit(settings, site, host, fapi ? *fapi : cell, *radio,
+                                    surviving.subspan(kept_at(scenario, surviving)))),
         counters(host.counters()) {}
 
   void after_turn() {
@@ -46,8 +47,8 @@ struct SiteRig {
   }
 
   Cell cell;
-  std::unique_ptr<site::Mac> fapi;
-  std::unique_ptr<site::Radio> radio;
+  std::unique_ptr<ru::Mac> fapi;
+  std::unique_ptr<ru::Radio> radio;
   std::unique_ptr<node::Node> product;
   const node::Counters& counters;
 };
@@ -77,13 +78,8 @@ void touch_pages(Bytes memory) {
 
 }  // namespace
 
-AirConfig air_of(const Scenario& scenario) {
-  return {scenario.settings.phy, scenario.settings.prbs, scenario.time_samples, scenario.seed,
-          scenario.propagation};
-}
-
 std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
-  if (id.kind() == NodeKind::kSite) return kept_at(scenario) + site::kept_memory_bytes(scenario.settings);
+  if (id.kind() == NodeKind::kSite) return kept_at(scenario) + ru::kept_memory_bytes(scenario.settings);
   if (id.kind() == NodeKind::kUpper) return ReferenceApplication::surviving_bytes(scenario, id.index());
   return 0;
 }
@@ -91,25 +87,24 @@ std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
 void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving) {
   if (id.kind() == NodeKind::kUpper) ReferenceApplication::after_reboot(scenario, id.index(), surviving);
   if (id.kind() != NodeKind::kSite) return;
-  site::forget_kept_memory(surviving.subspan(kept_at(scenario)));
+  ru::forget_kept_memory(surviving.subspan(kept_at(scenario)));
   std::ranges::fill(surviving.first(kept_at(scenario)), 0);
   Cell::after_reboot(scenario, surviving);
 }
 
 std::size_t released_site_bytes(const Scenario& scenario) {
-  return kept_at(scenario) + site::KeptMemory::released_bytes(scenario.settings);
+  return kept_at(scenario) + ru::KeptMemory::released_bytes(scenario.settings);
 }
 
 bool site_describes_itself(const Scenario& scenario, Bytes surviving) {
   const std::size_t at = kept_at(scenario, surviving);
   const std::size_t room = std::max(surviving.size(), surviving_bytes(scenario, NodeId::site(0)));
-  return at < surviving.size() && at + site::kept_memory_bytes(scenario.settings) <= room &&
-         site::KeptMemory::describes_itself(scenario.settings, surviving.subspan(at));
+  return at < surviving.size() && at + ru::kept_memory_bytes(scenario.settings) <= room &&
+         ru::KeptMemory::describes_itself(scenario.settings, surviving.subspan(at));
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
-                                      MutableBytes surviving, const protocol::Settings* so_far,
-                                      AirCrew* crew) {
+                                      MutableBytes surviving, const protocol::Settings* so_far) {
   const protocol::Settings& settings = so_far != nullptr ? *so_far : scenario.settings;
   // The radio unit touches as much of its kept memory as it expects to use.
   if (host.prefault())
@@ -118,8 +113,7 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
     case NodeKind::kServer:
       return server::make_server(settings, id.index(), host);
     case NodeKind::kSite:
-      return std::make_unique<daemon::OwningNode<SiteRig>>(scenario, settings, id.index(), host, surviving,
-                                                           crew);
+      return std::make_unique<daemon::OwningNode<SiteRig>>(scenario, settings, id.index(), host, surviving);
     case NodeKind::kUpper:
       return std::make_unique<ReferenceUpper>(scenario, settings, id.index(), host, surviving);
     case NodeKind::kSwitch:

@@ -9,16 +9,11 @@
 /// Puts product nodes together with the rig around them, the same way for both runtimes.
 namespace ranpool::rig {
 
-class AirCrew;
-struct AirConfig;
-
-AirConfig air_of(const Scenario& scenario);
-
 /// The size of what outlives the node's crashes: a site's devices, an application's cursors. 0 for a server.
 std::size_t surviving_bytes(const Scenario& scenario, NodeId id);
 /// A site's in releases 0.2.0 to 0.6.0, which is the start of today's.
 std::size_t released_site_bytes(const Scenario& scenario);
-/// As site::KeptMemory::describes_itself.
+/// As ru::KeptMemory::describes_itself.
 bool site_describes_itself(const Scenario& scenario, Bytes surviving);
 
 /// Leaves in `surviving` what outlives the node's host too.
@@ -29,8 +24,7 @@ void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving);
 /// The runtime records no event in a life before this call: the history's count settles the last life's work.
 /// In a pool that grows to the scenario's sizes, the product's node starts with the settings `so_far`.
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
-                                      MutableBytes surviving, const protocol::Settings* so_far = nullptr,
-                                      AirCrew* crew = nullptr);
+                                      MutableBytes surviving, const protocol::Settings* so_far = nullptr);
 /// The same for an upper node that is started by hand, whose application syncs to the host's real disk.
 std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving);

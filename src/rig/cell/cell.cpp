@@ -15,9 +15,8 @@ std::vector<double> modelled_loads(const Scenario& scenario) {
 }
 
 /// The carrier may have been changed since an earlier life began the block.
-bool can_take(const protocol::Carrier& carrier, const Sharing& sharing, const Harq::Block& block) {
-  return block.prbs <= carrier.prbs && block.layers() <= sharing.ports &&
-         (block.double_symbol != 0) == sharing.double_symbol() &&
+bool can_take(const protocol::Carrier& carrier, const Harq::Block& block) {
+  return block.prbs <= carrier.prbs && block.layers() <= carrier.ul_layers &&
          (block.is_crc_only != 0) == (carrier.block_check == protocol::BlockCheck::kCrc);
 }
 
@@ -66,8 +65,6 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
       served_in_(scenario.settings.users_per_site(), -1) {
   const protocol::Settings& settings = scenario.settings;
   plan_.reserve(std::min(protocol::Settings::kMaxBlocksPerPlan, settings.users_per_site()));
-  for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier)
-    sharings_.emplace_back(scenario, first_carrier_ + carrier, Direction::kUplink);
   if (scenario.traffic.trace_rows) trace_.emplace(scenario, site, channel_, state_.trace, log_);
   if (scenario.traffic.user_stay > 0) churn_.emplace(scenario, site, state_.next_slot.front().load(), harq_);
   if (model_.silent()) return;
@@ -82,7 +79,7 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
   }
 }
 
-std::span<const site::PlannedBlock> Cell::plan(Slot slot) {
+std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
   const protocol::Settings& settings = scenario_.settings;
   plan_.clear();
   if (state_.origin.front() != Origin::kHasPlanned) begin(slot);
@@ -101,16 +98,10 @@ std::span<const site::PlannedBlock> Cell::plan(Slot slot) {
   const int carriers = settings.carriers_per_site;
   for (int turn = 0; turn < carriers; ++turn) {
     const int carrier = (first_turn_ + turn) % carriers;
-    if (!settings.carries(first_carrier_ + carrier, Direction::kUplink, slot)) continue;
-    const auto first = std::ssize(plan_);
-    plan_carrier(carrier, carriers - turn);
-    if (sharings_[carrier].most_users() > 1) {
-      std::ranges::sort(plan_.begin() + first, plan_.end(), {}, [](const site::PlannedBlock& block) {
-        return std::pair(block.pusch.pdu.rb_start, block.pusch.pdu.ports());
-      });
-    }
+    if (settings.carries(first_carrier_ + carrier, Direction::kUplink, slot))
+      plan_carrier(carrier, carriers - turn);
   }
-  const auto wrapped = std::ranges::partition_point(plan_, [&](const site::PlannedBlock& block) {
+  const auto wrapped = std::ranges::partition_point(plan_, [&](const ru::PlannedBlock& block) {
     return block.pusch.carrier >= first_carrier_ + first_turn_;
   });
   std::rotate(plan_.begin(), wrapped, plan_.end());
@@ -143,7 +134,7 @@ std::optional<std::int64_t> Cell::buffer_status() const {
   for (int carrier = 0; carrier < scenario_.settings.carriers_per_site; ++carrier) {
     waiting += ((demands_.empty() ? 0 : demands_[carrier].waiting_prbs()) +
                 (trace_ ? trace_->waiting_prbs(carrier) : 0)) *
-               credit_per_prb(first_carrier_ + carrier, 1);
+               scenario_.settings.carrier(first_carrier_ + carrier).antennas;
   }
   return waiting;
 }
@@ -159,7 +150,7 @@ void Cell::begin(Slot slot) {
 
 void Cell::plan_carrier(int carrier, int carriers_left) {
   carrier_ = first_carrier_ + carrier;
-  room_ = {scenario_.settings, carrier_, Direction::kUplink, slot_, sharings_[carrier]};
+  next_prb_ = 0;
   most_blocks_ = plan_.size() + (protocol::Settings::kMaxBlocksPerPlan - plan_.size()) / carriers_left;
 
   plan_retransmissions(carrier);
@@ -170,23 +161,24 @@ void Cell::plan_carrier(int carrier, int carriers_left) {
   is_uncut_ = false;
   if (!demands_.empty()) demands_[carrier].serve(*this);
   // The model cuts its data to fit, but a row of a trace waits until all of it does.
-  const int spare = room_.free_prbs();
-  if (credit_.is_short && free_prbs(1) < (trace_ ? spare : std::min(spare, kNarrowestBlock)))
+  const int spare = scenario_.settings.prbs_of(carrier_) - next_prb_;
+  if (credit_.is_short && free_prbs() < (trace_ ? spare : std::min(spare, kNarrowestBlock)))
     short_in_[carrier] = slot_;
 }
 
 void Cell::plan_retransmissions(int carrier) {
   std::vector<Harq::Block*>& waiting = harq_.waiting(carrier);
   const protocol::Carrier its = scenario_.settings.carrier(carrier_);
+  const int prbs = its.prbs;
   const bool gives_up = state_.gives_up.front();
   auto kept = waiting.begin();
   auto next = waiting.begin();
-  for (; next != waiting.end() && room_.free_prbs() > 0 && plan_.size() < most_blocks_; ++next) {
+  for (; next != waiting.end() && next_prb_ < prbs && plan_.size() < most_blocks_; ++next) {
     Harq::Block& block = **next;
-    if ((gives_up || !can_take(its, sharings_[carrier], block)) && !served(block.user)) {
+    if ((gives_up || !can_take(its, block)) && !served(block.user)) {
       harq_.give_up(block, slot_, time_of_plan(slot_));
       pass_over(block.user);
-    } else if (served(block.user) || block.prbs > room_.free_prbs(block.layers())) {
+    } else if (served(block.user) || block.prbs > prbs - next_prb_) {
       *kept++ = &block;
     } else if (credit_.is_short && &block != oldest_ &&
                (left_.pdus <= 0 || load_of(block) > left_.antenna_prbs)) {
@@ -208,18 +200,18 @@ void Cell::plan_upload() {
   const NewBlock block = upload.block(slot_);
   if (scenario_.settings.carrier_of(block.user) != carrier_ ||
       count_of(harq_.next_seq(block.user)) >= upload.blocks() || !may_start(block.user) ||
-      block.prbs > free_prbs(block.layers)) {
+      block.prbs > free_prbs()) {
     return;
   }
   start(block, credit_.is_short);
   log_.commit();
 }
 
-int Cell::free_prbs(int layers) const {
+int Cell::free_prbs() const {
   if (plan_.size() >= most_blocks_ || !harq_.has_room()) return 0;
-  const int free = room_.free_prbs(layers);
+  const int free = scenario_.settings.prbs_of(carrier_) - next_prb_;
   if (!credit_.is_short || (is_uncut_ && plan_.empty() && oldest_ == nullptr)) return free;
-  const int each = credit_per_prb(carrier_, std::max(layers, sharings_[carrier_ - first_carrier_].layers));
+  const int each = credit_per_prb(carrier_, scenario_.settings.carrier(carrier_).ul_layers);
   return left_for_new_.pdus > 0 ? std::clamp(left_for_new_.antenna_prbs / each, 0, free) : 0;
 }
 
@@ -232,16 +224,14 @@ void Cell::start(const NewBlock& block, bool held_back) {
 }
 
 void Cell::add_to_plan(const Harq::Block& block) {
-  const auto [first_prb, first_layer] = room_.take(block.prbs, block.layers());
-  plan_.push_back(
-      {room_.shape().pusch(protocol::uplink_carrier(scenario_.settings, carrier_), slot_, block.user,
-                           {first_prb, block.prbs, block.mcs, block.transmission, block.layers(), first_layer,
-                            block.double_symbol != 0}),
-       block.seq, block.waited});
+  plan_.push_back({phy::make_pusch(protocol::uplink_carrier(scenario_.settings, carrier_), slot_, block.user,
+                                   {next_prb_, block.prbs, block.mcs, block.transmission, block.layers()}),
+                   block.seq, block.waited});
+  next_prb_ += block.prbs;
   pass_over(block.user);
 }
 
-void Cell::on_outcome(const site::PlannedBlock& block, const site::Outcome& outcome) {
+void Cell::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   if (Harq::Block* open = harq_.on_air(block.pusch.user, block.pusch.slot)) {
     harq_.end_attempt(*open, outcome);
     leave_if_spent(block.pusch.user);
@@ -255,7 +245,7 @@ Seq Cell::on_safe(UserId user, Seq safe) {
 }
 
 void Cell::leave_if_spent(UserId user) {
-  if (!site::has_numbers_left(harq_.mark(user)))
+  if (!ru::has_numbers_left(harq_.mark(user)))
     harq_.try_to_leave(user, Harq::Window::Stage::kLeft, time_of_plan(slot_));
 }
 

@@ -3,14 +3,13 @@
 #include "rig/air/air.h"
 #include "rig/cell/churn.h"
 #include "rig/traffic/model_demand.h"
-#include "rig/traffic/slot_room.h"
 #include "rig/traffic/trace_demand.h"
 
 namespace ranpool::rig {
 
 /// One life of a site's MAC schedulers, with the devices behind them. It carries on from whatever the last
 /// life left in the surviving memory.
-class Cell final : public site::Mac, public Devices, private Grid {
+class Cell final : public ru::Mac, public Devices, private Grid {
  public:
   /// Of what an earlier life has left in `surviving`, if any has.
   static std::size_t surviving_bytes(const Scenario& scenario, Bytes surviving = {});
@@ -30,8 +29,8 @@ class Cell final : public site::Mac, public Devices, private Grid {
 
   void on_credit(const fapi::Credit& credit) override { credit_ = credit; }
   std::optional<std::int64_t> buffer_status() const override;
-  std::span<const site::PlannedBlock> plan(Slot slot) override;
-  void on_outcome(const site::PlannedBlock& block, const site::Outcome& outcome) override;
+  std::span<const ru::PlannedBlock> plan(Slot slot) override;
+  void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   bool hears_in_hindsight() const override { return true; }
   Seq mark(UserId user) const override { return harq_.mark(user); }
   Seq next_seq(UserId user) const override { return harq_.next_seq(user); }
@@ -78,8 +77,8 @@ class Cell final : public site::Mac, public Devices, private Grid {
   void leave_if_spent(UserId user);
   void share_out_credit();
   int credit_per_prb(CarrierId carrier, int layers) const {
-    return site::credit_per_prb(scenario_.settings.carrier(carrier).antennas, layers,
-                                scenario_.settings.phy.form());
+    return ru::credit_per_prb(scenario_.settings.carrier(carrier).antennas, layers,
+                              scenario_.settings.phy.form());
   }
   int load_of(const Harq::Block& block) const {
     return block.prbs * credit_per_prb(carrier_, block.layers());
@@ -90,7 +89,7 @@ class Cell final : public site::Mac, public Devices, private Grid {
   void start(const NewBlock& block, bool held_back);
   void add_to_plan(const Harq::Block& block);
 
-  int free_prbs(int layers) const override;
+  int free_prbs() const override;
   // The device with a file sends nothing else, so its other data is taken and dropped.
   bool accepts(UserId user) const override { return harq_.upload().is_from(user) || may_start(user); }
   void pass_over(UserId user) override { served_in_[user - first_user_] = slot_; }
@@ -109,7 +108,6 @@ class Cell final : public site::Mac, public Devices, private Grid {
   UndoLog log_;
   Harq harq_;
   Channel channel_;
-  std::vector<Sharing> sharings_;  ///< by carrier
   SiteTraffic model_;
   std::vector<ModelDemand> demands_;  ///< by carrier; none if the model is silent
   std::optional<TraceDemand> trace_;
@@ -126,11 +124,11 @@ class Cell final : public site::Mac, public Devices, private Grid {
   fapi::Credit left_for_new_;            ///< beyond what those need
   const Harq::Block* oldest_ = nullptr;  ///< which needs no credit
   bool is_uncut_ = false;                ///< the data that is being served cannot be cut to fit the credit
-  std::vector<site::PlannedBlock> plan_;
+  std::vector<ru::PlannedBlock> plan_;
   std::vector<Slot> served_in_;  ///< ahead of the slot while a place must stay empty
   Slot slot_ = 0;
   CarrierId carrier_ = 0;
-  SlotRoom room_;
+  int next_prb_ = 0;
   std::size_t most_blocks_ = 0;
 };
 

@@ -19,11 +19,11 @@ FapiCell::FapiCell(const Scenario& scenario, int site, history::Recorder& histor
       log_(state_.log.front(), history),
       mac_(scenario, site, state_, log_, counters_, *this, has_served) {}
 
-std::span<const site::PlannedBlock> FapiCell::plan(Slot slot) {
+std::span<const ru::PlannedBlock> FapiCell::plan(Slot slot) {
   slot_ = slot;
   has_asked_ = false;
   outcome_ = {.t = slot_start(slot - settings_.plan_lead_slots), .server = {}};
-  const std::span<const site::PlannedBlock> blocks = mac_.plan(slot);
+  const std::span<const ru::PlannedBlock> blocks = mac_.plan(slot);
   // The devices' data also arrives in slots that have no uplink.
   if (!has_asked_) cell_.plan(slot);
   return blocks;
@@ -33,13 +33,13 @@ std::span<const fapi::PuschPdu> FapiCell::ul_tti_request(Slot slot, fapi::Ues& u
   ues_ = &ues;
   has_asked_ = true;
   request_.clear();
-  for (const site::PlannedBlock& block : cell_.plan(slot))
+  for (const ru::PlannedBlock& block : cell_.plan(slot))
     request_.push_back(daemon::pdu_of(block.pusch, block.seq));
   for (const UserId user : cell_.departures()) ues.release(user);
   return request_;
 }
 
-void FapiCell::on_outcome(const site::PlannedBlock& block, const site::Outcome& outcome) {
+void FapiCell::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   outcome_ = outcome;
   mac_.on_outcome(block, outcome);
 }

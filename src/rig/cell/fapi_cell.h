@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api/ends/fapi_mac.h"
+#include "daemon/ends/fapi_mac.h"
 #include "rig/cell/cell.h"
 
 namespace ranpool::rig {
@@ -9,7 +9,7 @@ namespace ranpool::rig {
 /// one's own have. That decides every mark, ACK and end. This only looks over its shoulder for what the
 /// history needs and FAPI does not tell, such as an attempt's server. It cannot be killed in the middle of a
 /// turn.
-class FapiCell final : public site::Mac, private fapi::Site {
+class FapiCell final : public ru::Mac, private fapi::Site {
  public:
   static std::size_t surviving_bytes(const Scenario& scenario);
 
@@ -20,8 +20,8 @@ class FapiCell final : public site::Mac, private fapi::Site {
   void on_credit(const fapi::Credit& credit) override { mac_.on_credit(credit); }
   /// For both of its bases.
   std::optional<std::int64_t> buffer_status() const override { return cell_.buffer_status(); }
-  std::span<const site::PlannedBlock> plan(Slot slot) override;
-  void on_outcome(const site::PlannedBlock& block, const site::Outcome& outcome) override;
+  std::span<const ru::PlannedBlock> plan(Slot slot) override;
+  void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return mac_.mark(user); }
   Seq next_seq(UserId user) const override { return mac_.next_seq(user); }
   bool is_acked(UserId user, Seq seq) const override { return mac_.is_acked(user, seq); }
@@ -63,7 +63,7 @@ class FapiCell final : public site::Mac, private fapi::Site {
   std::vector<fapi::PuschPdu> request_;
   Slot slot_ = 0;
   bool has_asked_ = false;  ///< for that slot's request
-  site::Outcome outcome_;   ///< of the PDU whose CRC.indication comes next
+  ru::Outcome outcome_;     ///< of the PDU whose CRC.indication comes next
 };
 
 }  // namespace ranpool::rig

@@ -1,12 +1,13 @@
 #include "rig/cell/harq.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/random.h"
 #include "history/digest.h"
 #include "nr/modulation/aligned_vector.h"
 #include "protocol/block_check.h"
-#include "site/outcome_counts.h"
+#include "ru/outcome_counts.h"
 
 namespace ranpool::rig {
 namespace {
@@ -169,7 +170,7 @@ void Harq::wait(Block& block) {
 bool Harq::may_start(UserId user) const {
   const Window& window = state_.windows[user - first_user_];
   const Processes& processes = processes_[user - first_user_];
-  return !processes.closed && processes.count < most_processes_ && site::has_numbers_left(window.next) &&
+  return !processes.closed && processes.count < most_processes_ && ru::has_numbers_left(window.next) &&
          window.next - window.mark < protocol::Settings::kWindow;
 }
 
@@ -197,8 +198,7 @@ const Harq::Block& Harq::start(const NewBlock& block, Slot slot, bool held_back)
                                      .waited = 0,
                                      .failures = 0,
                                      .stage = Stage::kOnAir,
-                                     .held_back = static_cast<std::uint8_t>(held_back),
-                                     .double_symbol = static_cast<std::uint8_t>(block.double_symbol)};
+                                     .held_back = static_cast<std::uint8_t>(held_back)};
   link(index);
   return state_.blocks[index];
 }
@@ -226,8 +226,7 @@ Bytes Harq::bytes(Block& block) const {
   thread_local nr::AlignedVector<std::uint8_t> buffer(
       phy::short_block_bytes(phy::kMaxPrbs, phy::kMaxMcs, nr::kMaxLayers) + protocol::kBlockCheckBytes +
       phy::kReadPadding);
-  const std::size_t sent =
-      phy::short_block_bytes(block.prbs, block.mcs, block.layers(), block.double_symbol != 0);
+  const std::size_t sent = phy::short_block_bytes(block.prbs, block.mcs, block.layers());
   // The history knows a block as the pool holds it, with a check that the device may not send.
   const MutableBytes bytes(buffer.data(),
                            protocol::checked_bytes(protocol::block_check_of(settings_, block.user), sent));
@@ -242,7 +241,7 @@ Bytes Harq::bytes(Block& block) const {
   return bytes.first(sent);
 }
 
-void Harq::end_attempt(Block& block, const site::Outcome& outcome) {
+void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
   // A file is of use only if it is whole.
   end_attempt(
       block, outcome,
@@ -254,7 +253,7 @@ void Harq::give_up(Block& block, Slot slot, Nanos now) {
   end_attempt(block, {.end = End::kRefused, .t = now, .server = {}}, true);
 }
 
-void Harq::end_attempt(Block& block, const site::Outcome& outcome, bool gives_up) {
+void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) {
   if (block.digest == 0) bytes(block);
   const history::Attempt attempt{.slot = block.slot,
                                  .user = block.user,
@@ -274,8 +273,7 @@ void Harq::end_attempt(Block& block, const site::Outcome& outcome, bool gives_up
                                  .more_layers = block.more_layers,
                                  .held_back = block.held_back != 0,
                                  .stretch = outcome.stretch,
-                                 .is_unanswered = outcome.is_unanswered,
-                                 .double_symbol = block.double_symbol != 0};
+                                 .is_unanswered = outcome.is_unanswered};
   log_.edit(block).stage = outcome.end == End::kAcked || gives_up ? Stage::kFree : Stage::kWaiting;
   if (outcome.end == End::kAcked) {
     Window& window = log_.edit(state_.windows[block.user - first_user_]);
@@ -290,8 +288,8 @@ void Harq::end_attempt(Block& block, const site::Outcome& outcome, bool gives_up
   }
   log_.commit(attempt);
 
-  site::count_outcome(counters_, attempt.slot, outcome);
-  if (attempt.held_back) site::count_held_back(counters_, outcome);
+  ru::count_outcome(counters_, attempt.slot, outcome);
+  if (attempt.held_back) ru::count_held_back(counters_, outcome);
   if (outcome.end == End::kAcked) {
     increment(state_.totals.front().acked);
     unlink(block);

@@ -9,7 +9,7 @@
 #include "rig/scenario/scenario.h"
 #include "rig/traffic/demand.h"
 #include "rig/traffic/upload.h"
-#include "site/mac.h"
+#include "ru/mac.h"
 
 namespace ranpool::rig {
 
@@ -45,8 +45,7 @@ class Harq {
     std::uint8_t waited;
     std::uint8_t failures;
     Stage stage;
-    std::uint8_t held_back;      ///< as in its latest history::Attempt; padding before 0.7.0
-    std::uint8_t double_symbol;  ///< padding up to 0.7.1
+    std::uint8_t held_back;  ///< as in its latest history::Attempt; padding before 0.7.0
 
     int layers() const { return 1 + more_layers; }
   };
@@ -97,13 +96,13 @@ class Harq {
   /// Valid until the calling thread's next call for any site.
   Bytes bytes(Block& block) const;
   /// Records the attempt, and frees the block or has it wait.
-  void end_attempt(Block& block, const site::Outcome& outcome);
+  void end_attempt(Block& block, const ru::Outcome& outcome);
   /// For a waiting block that can never go again. Whoever calls it takes the block out.
   void give_up(Block& block, Slot slot, Nanos now);
   /// Ends as missed the attempts that an earlier life left open, if their deadlines have come.
   void expire_orphans(Nanos now);
 
-  /// As in site::Mac.
+  /// As in ru::Mac.
   std::span<const UserId> departures() const { return departures_; }
   std::span<const UserId> giving_up() const { return giving_up_; }
   Seq given_up_until(UserId user) const {
@@ -119,7 +118,7 @@ class Harq {
   /// The user goes and gives up its open blocks, unless one is on the air, an ACK waits for one or a gap is
   /// not safe yet. Returns whether it has gone.
   bool try_to_leave(UserId user, Window::Stage how, Nanos now);
-  /// As site::Mac::on_vacancy. Returns whether it changed anything.
+  /// As ru::Mac::on_vacancy. Returns whether it changed anything.
   bool vacate(UserId user, Seq first);
 
  private:
@@ -132,7 +131,7 @@ class Harq {
     bool closed = false;
   };
 
-  void end_attempt(Block& block, const site::Outcome& outcome, bool gives_up);
+  void end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up);
   void link(std::uint32_t index);
   void unlink(const Block& block);
   void wait(Block& block);

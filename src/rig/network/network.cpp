@@ -80,7 +80,7 @@ Links::Links(const protocol::Settings& settings)
              std::vector<Port>(settings.uppers)} {}
 
 Router::Router(const Scenario& scenario, Links& links, std::uint64_t seed)
-    : scenario_(&scenario), links_(&links), random_(seed), offices_(scenario.settings.count_offices()) {
+    : scenario_(&scenario), links_(&links), random_(seed) {
   for (const Event& event : scenario.events) {
     if (event.action == Event::Action::kPartition) partitions_.push_back(&event);
     if (event.action == Event::Action::kImpair) impairments_.push_back(&event);
@@ -120,20 +120,14 @@ std::span<const Delivery> Router::route(const node::Envelope& envelope, std::siz
   }
   for (const NodeId to : {envelope.to, envelope.also_to}) {
     if (!to) continue;
-    const Nanos delay = delay_between(envelope.from, to);
+    const NodeId far_end = to.kind() == NodeKind::kSite ? to : envelope.from;
+    const Nanos delay =
+        far_end.kind() == NodeKind::kSite ? scenario_->settings.fibre_of(far_end.index()) : kOfficeDelay;
     const auto last =
         cross_port(port_of(to)->to_node, to, on_link, to.kind() == NodeKind::kSite ? shared : now);
     if (last) deliver(envelope.from, to, bytes, now, std::max({*through, shared, *last}) + delay);
   }
   return deliveries_;
-}
-
-Nanos Router::delay_between(NodeId from, NodeId to) const {
-  const protocol::Settings& settings = scenario_->settings;
-  if (crosses_fronthaul(from, to))
-    return settings.fibre_of((to.kind() == NodeKind::kSite ? to : from).index());
-  const bool is_far = office_of(settings, from, offices_) != office_of(settings, to, offices_);
-  return kOfficeDelay + (is_far && offices_ > 1 ? scenario_->office_delay : 0);
 }
 
 Links::Port* Router::port_of(NodeId node) {
@@ -156,12 +150,9 @@ Link::Rate Router::rate_of(double gbps, bool fronthaul, NodeId node, Nanos now) 
 }
 
 std::optional<Nanos> Router::cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now) {
-  const Link::Rate rate =
-      node.kind() == NodeKind::kSite
-          ? rate_of(scenario_->settings.site_gbps, true, node, now)
-          : rate_of(node.kind() == NodeKind::kServer ? scenario_->settings.port_gbps_of(node)
-                                                     : scenario_->settings.port_gbps,
-                    false, node, now);
+  const Link::Rate rate = node.kind() == NodeKind::kSite
+                              ? rate_of(scenario_->settings.site_gbps, true, node, now)
+                              : rate_of(scenario_->settings.port_gbps, false, node, now);
   if (const auto passage = link.carry(bytes, now, rate, kPortBufferBytes)) return passage->leaves;
   ++stats_.port_dropped;
   return std::nullopt;

@@ -95,14 +95,12 @@ class Router {
   std::optional<Nanos> cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now);
   std::optional<Nanos> cross_shared(bool uplink, std::size_t bytes, Nanos now);
   void deliver(NodeId from, NodeId to, std::size_t bytes, Nanos now, Nanos at);
-  Nanos delay_between(NodeId from, NodeId to) const;
   bool is_cut(NodeId from, NodeId to, Nanos time) const;
   void impair(const Event& event, std::size_t bytes, std::size_t first);
 
   const Scenario* scenario_;
   Links* links_;
   Random random_;
-  int offices_;
   std::vector<const Event*> partitions_;
   std::vector<const Event*> impairments_;
   std::vector<const Event*> replays_;

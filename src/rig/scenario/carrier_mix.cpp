@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "config/tdd.h"
-
 namespace ranpool::rig {
 namespace {
 
@@ -13,17 +11,12 @@ std::string counted(int count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string duplex_in_words(const protocol::Settings& settings, const protocol::Carrier& its) {
-  if (its.duplex == protocol::Duplex::kFdd) return "FDD";
-  return fmt::format("TDD {}{}", its.pattern(settings.tdd_pattern),
-                     its.special_slot.is_stated() ? " with S as " + config::text_of(its.special_slot) : "");
-}
-
 std::string in_words(const protocol::Settings& settings, const CarrierKind& kind) {
   const protocol::Carrier& its = kind.carrier;
   return fmt::format("{} of {} PRBs at {} kHz, {}, {}, {} up and {} down{}", kind.count, its.prbs,
-                     its.scs_khz, duplex_in_words(settings, its), counted(its.antennas, "antenna"),
-                     counted(its.ul_layers, "layer"), its.dl_layers,
+                     its.scs_khz,
+                     its.duplex == protocol::Duplex::kFdd ? "FDD" : "TDD " + settings.tdd_pattern,
+                     counted(its.antennas, "antenna"), counted(its.ul_layers, "layer"), its.dl_layers,
                      its.block_check == protocol::BlockCheck::kCrc ? ", CRC only" : "");
 }
 
@@ -83,7 +76,7 @@ double least_tick_share(const protocol::Settings& settings, Direction direction)
 }
 
 Slot period_in_ticks(const protocol::Settings& settings) {
-  return std::max<Slot>(settings.tdd_period(), 1) *
+  return std::max<Slot>(std::ssize(settings.tdd_pattern), 1) *
          protocol::Carrier{.scs_khz = settings.scs_khz}.ticks_per_slot();
 }
 

@@ -79,8 +79,6 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
       key("nodes", e.nodes, nodes);
       if (e.change == Event::Change::kMove) key("to", e.node, nodes);
       key("force", e.force, Flag{});
-      key("was_gbps", e.gbps, kGbps);
-      key("was_cores", e.cores, Or<Whole>{"", {1, 512}});
       return;
     case Action::kCutMap:
       key("nodes", e.nodes, nodes);
@@ -100,9 +98,8 @@ std::vector<std::string_view> needed_keys(Action action) {
       return {"uplink_load", "downlink_load"};
     case Action::kFade:
       return {"db"};
-    case Action::kPool:
-      return {"nodes", "was_gbps", "was_cores"};
     case Action::kPartition:
+    case Action::kPool:
     case Action::kCutMap:
     case Action::kLagMap:
       return {"nodes"};
@@ -156,8 +153,6 @@ void check_map_event(const Event& event, const Values& values) {
     values.at("change").fail("a move needs `to`, an upper node");
   if (event.change != Event::Change::kMove && values.contains("to"))
     values.at("to").fail("only `change: move` has this");
-  if ((event.gbps || event.cores > 0) && !event.is_an_apply())
-    values.at("change").fail("only `change: apply` has was_gbps and was_cores");
   if (event.force && event.change != Event::Change::kRemove && event.change != Event::Change::kAccept)
     values.at("force").fail("only `change: remove` and `accept` can be forced");
   if (event.change == Event::Change::kSpare && event.start != 0)

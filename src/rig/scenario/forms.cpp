@@ -53,6 +53,16 @@ std::string Texts::write(const std::vector<std::string>& field) {
   return field.empty() ? "" : fmt::format("[{}]", fmt::join(items, ", "));
 }
 
+void Path::read(const Value& value, std::filesystem::path& field) {
+  field = value.is_empty() ? "" : value.text();
+}
+std::string Path::write(const std::filesystem::path& field) {
+  if (field.empty()) return "";
+  YAML::Emitter out;
+  out << YAML::DoubleQuoted << field.string();
+  return out.c_str();
+}
+
 void Sites::read(const Value& value, std::vector<int>& field) const {
   const int count = settings.sites;
   std::vector<bool> chosen(count);
@@ -65,8 +75,7 @@ void Sites::read(const Value& value, std::vector<int>& field) const {
         Nodes{settings}.read(item.with_text(std::string(range)), owner);
         const protocol::Placement placement(settings);
         for (int site = 0; site < count; ++site)
-          chosen[site] =
-              chosen[site] || std::ranges::count(placement.pairs(site), owner, &protocol::Pair::owner) > 0;
+          chosen[site] = chosen[site] || placement.pair(site).owner == owner;
         continue;
       }
       int first = 0;
@@ -116,24 +125,7 @@ void Nodes::read(const Value& value, NodeId& field) const {
 }
 
 void Nodes::read(const Value& value, std::vector<NodeId>& field) const {
-  for (const Value& item : value.items()) {
-    if (!item.word().starts_with("office")) {
-      read(item, field.emplace_back());
-      continue;
-    }
-    int office = -1;
-    for (int index = 0; index < settings.servers; ++index) {
-      const NodeId server = NodeId::server(index);
-      if (item.word() == "office-" + settings.office_name(server)) office = settings.office_of(server);
-    }
-    if (office < 0) item.fail("pool.offices and pool.each_server declare no " + text::quote(item.text()));
-    for (const NodeKind kind : {NodeKind::kServer, NodeKind::kUpper}) {
-      for (int index = 0, offices = settings.count_offices(); index < nodes_of_kind(settings, kind);
-           ++index) {
-        if (office_of(settings, {kind, index}, offices) == office) field.emplace_back(kind, index);
-      }
-    }
-  }
+  for (const Value& item : value.items()) read(item, field.emplace_back());
   if (field.empty()) value.fail("names no node");
 }
 

@@ -36,10 +36,8 @@ struct Texts {
 };
 
 struct Path {
-  static void read(const Value& value, std::filesystem::path& field) {
-    field = value.is_empty() ? "" : value.text();
-  }
-  static std::string write(const std::filesystem::path& field) { return Text::write(field.string()); }
+  static void read(const Value& value, std::filesystem::path& field);
+  static std::string write(const std::filesystem::path& field);
 };
 
 /// `7`, `100-129`, `all`, or a list of those.
@@ -50,8 +48,7 @@ struct Sites {
   static std::string write(const std::vector<int>& field);
 };
 
-/// One node of the network, or a list of them. In a list, `office-NAME` is that office's servers and upper
-/// nodes.
+/// One node of the network, or a list of them.
 struct Nodes {
   const protocol::Settings& settings;
 

@@ -1,5 +1,6 @@
 #include "rig/scenario/scenario.h"
 
+#include <cstring>
 #include <fstream>
 
 #include "base/error.h"
@@ -31,20 +32,15 @@ bool is_standard(std::string_view pattern) {
   return true;
 }
 
-/// `node: servers` and `node: office-NAME` stand for the same event on each of their nodes.
+/// `node: servers` stands for the same event on each of them.
 std::vector<Event> read_one_or_many(EventValues written, const Scenario& scenario) {
   const auto node = written.values.find("node");
-  const std::string word = node == written.values.end() || node->second.is_list() ? "" : node->second.word();
-  std::vector<NodeId> nodes;
-  if (word.starts_with("office")) form::Nodes{scenario.settings}.read(node->second, nodes);
-  for (int index = 0; word == "servers" && index < scenario.settings.servers; ++index)
-    nodes.push_back(NodeId::server(index));
-  if (nodes.empty()) return {read_event(written, scenario)};
-  std::vector<Event> events;
-  for (const NodeId one : nodes) {
-    node->second = node->second.with_text(one.name());
-    events.push_back(read_event(written, scenario));
+  if (node == written.values.end() || node->second.is_list() || node->second.word() != "servers") {
+    return {read_event(written, scenario)};
   }
+  node->second = node->second.with_text("server-0");
+  std::vector<Event> events(scenario.settings.servers, read_event(written, scenario));
+  for (int index = 0; index < scenario.settings.servers; ++index) events[index].node = NodeId::server(index);
   return events;
 }
 
@@ -198,7 +194,6 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   Scenario scenario;
   protocol::Settings& settings = scenario.settings;
   settings.uppers = 0;
-  if (use == Use::kToFound) scenario.largest_group = Scenario::kAutoGroups;
   scenario_keys(scenario, form::reader(document.values()));
   const bool chooses_uppers = use == Use::kToFound && settings.uppers == 0;
   config::complete(document.values(), folder, scenario,

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <span>
 
 #include "base/error.h"
 #include "rig/scenario/trace_users.h"

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "rig/scenario/sharing.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
 
@@ -25,14 +24,10 @@ double busy_threads(const Scenario& scenario) {
   for (int id = 0; id < settings.carriers(); ++id) {
     const protocol::Carrier carrier = settings.carrier(id);
     if (carrier.prbs == 0) continue;
-    const auto most = [&](Direction way) {
-      const Sharing sharing(scenario, carrier, way);
-      return sharing.layers * (way == kUplink && trace ? 1 : sharing.users);
-    };
-    double layers = most(kUplink) * (trace ? trace->load(settings.site_of_carrier(id))
-                                           : carrier_load(scenario, kUplink, uplink, id));
+    double layers = carrier.ul_layers * (trace ? trace->load(settings.site_of_carrier(id))
+                                               : carrier_load(scenario, kUplink, uplink, id));
     if (const double share = settings.slot_share(carrier, kDownlink); share > 0)
-      layers += most(kDownlink) * carrier_load(scenario, kDownlink, downlink, id) / share;
+      layers += carrier.dl_layers * carrier_load(scenario, kDownlink, downlink, id) / share;
     threads += kPerCarrier + kPerFullLayer * layers * carrier.prbs_per_tick() / phy::kMaxPrbs;
   }
   return threads;

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <set>
 
-#include "rig/scenario/sharing.h"
 #include "rig/scenario/site_loads.h"
 
 namespace ranpool::rig {
@@ -40,9 +39,6 @@ TrafficModel::TrafficModel(const Scenario& scenario, int site, Direction directi
       small_rate_(scenario.traffic.small_share * widest_ / kMeanSmall),
       burst_rate_((1 - scenario.traffic.small_share) * widest_ / mean_width(narrowest_, widest_) /
                   burst_slots_) {
-  const int paired = Sharing(scenario, carrier_, direction).users;
-  small_rate_ *= paired;
-  burst_rate_ *= paired;
   std::vector<float> weights(scenario.settings.users_per_carrier);
   for (std::size_t rank = 0; rank < weights.size(); ++rank) {
     weights[rank] = static_cast<float>(std::pow(static_cast<double>(rank + 1), -scenario.traffic.user_skew));

@@ -100,8 +100,8 @@ class Arrivals {
     std::uint16_t prbs;
     std::int32_t slots_left;
   };
-  /// A full carrier has 3 open on average for each user of a PRB, and this many less than once in 10^9 slots.
-  static constexpr std::size_t kMostBursts = 64;
+  /// A full carrier has 3 open on average, and this many less than once in 10^20 slots.
+  static constexpr std::size_t kMostBursts = 32;
 
   void change_load();
   Arrival next_small();

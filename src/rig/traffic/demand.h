@@ -15,14 +15,13 @@ struct NewBlock {
   double mean_snr_db = 0;
   Slot arrived = 0;  ///< the first slot that its oldest data could have gone in
   int layers = 1;
-  bool double_symbol = false;
 };
 
 /// What is left of one carrier's slot, as the data that waits for it sees it.
 class Grid {
  public:
-  /// The widest block of so many layers that fits, and 0 once no more can be placed.
-  virtual int free_prbs(int layers) const = 0;
+  /// 0 once no more blocks can be placed.
+  virtual int free_prbs() const = 0;
   virtual bool accepts(UserId user) const = 0;
   /// The user gets no block in this slot.
   virtual void pass_over(UserId user) = 0;

@@ -2,7 +2,7 @@
 
 #include "base/random.h"
 #include "rig/air/link_model.h"
-#include "rig/scenario/sharing.h"
+#include "rig/scenario/scenario.h"
 
 namespace ranpool::rig {
 
@@ -11,7 +11,7 @@ class LinkAdaptation {
  public:
   LinkAdaptation(const Scenario& scenario, CarrierId carrier, Direction direction);
 
-  /// As many as carry the most bits at the target, up to a user's share of the carrier's.
+  /// As many as carry the most bits at the target, up to the carrier's.
   int choose_layers(double mean_db) const;
   struct Choice {
     int mcs = 0;
@@ -30,18 +30,15 @@ class LinkAdaptation {
   }
   /// The mean SNR at which first tries meet the target.
   double snr_needed_db(int mcs, int prbs, int layers) const;
-  /// `prbs`, or the fewest that hold the block check and a byte of data in one layer.
-  int widened(int prbs, int mcs) const;
-  const Sharing& sharing() const { return sharing_; }
 
  private:
-  Sharing sharing_;
-  /// On top of a user's mean SNR.
-  double gain_db_ = 0;
   Direction direction_;
   double target_bler_;
   double target_sigmas_;
   std::vector<LinkModel> links_;  ///< by layers, from one
 };
+
+/// `prbs`, or the fewest that hold the block check and a byte of data in one layer.
+int widened(int prbs, int mcs);
 
 }  // namespace ranpool::rig

@@ -16,8 +16,7 @@ constexpr std::size_t kUsersRemembered = 64;
 
 ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, const Channel& channel,
                          CarrierId carrier, Slot first, std::span<Backlog> backlogs, UndoLog& log)
-    : most_waiting_prbs_(kMostSlotsWaiting * scenario.settings.prbs_of(carrier) *
-                         Sharing(scenario, carrier, model.direction()).users),
+    : most_waiting_prbs_(kMostSlotsWaiting * scenario.settings.prbs_of(carrier)),
       most_block_prbs_(model.direction() == Direction::kUplink ? protocol::most_block_prbs(scenario.settings)
                                                                : scenario.settings.prbs),
       first_user_(carrier * scenario.settings.users_per_carrier),
@@ -78,40 +77,38 @@ void ModelDemand::add(const Arrivals::Arrival& arrival, Slot slot) {
 void ModelDemand::serve(Grid& grid) {
   auto kept = queue_.begin();
   auto next = queue_.begin();
-  boost::container::small_vector<std::uint16_t, protocol::Carrier::kMaxDownlinkLayers> cut_short;
-  for (; next != queue_.end() && grid.free_prbs(1) > 0; ++next) {
+  int cut_short = -1;
+  for (; next != queue_.end() && grid.free_prbs() > 0; ++next) {
     const Backlog& backlog = backlogs_[*next];
     const std::int64_t before = backlog.prbs;
     if (grid.accepts(first_user_ + *next)) place(*next, grid);
     if (backlog.prbs == before) {
       *kept++ = *next;
     } else if (backlog.prbs > 0) {
-      cut_short.push_back(*next);
+      cut_short = *next;
     }
   }
   queue_.erase(kept, next);
-  // They go to the back, so that a long burst does not shut the others out.
-  queue_.insert(queue_.end(), cut_short.begin(), cut_short.end());
+  // It filled the slot, and goes to the back so that a long burst does not shut the others out.
+  if (cut_short >= 0) queue_.push_back(static_cast<std::uint16_t>(cut_short));
 }
 
 void ModelDemand::place(int user, Grid& grid) {
+  const int free = grid.free_prbs();
+  const auto taken =
+      static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, std::min(free, most_block_prbs_)));
   const double snr_db = channel_.mean_snr_db(first_user_ + user);
   std::uint8_t& layers = layers_[user];
   if (layers == 0) layers = static_cast<std::uint8_t>(adaptation_.choose_layers(snr_db));
-  const int free = grid.free_prbs(layers);
-  if (free == 0) return;
-  const auto taken =
-      static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, std::min(free, most_block_prbs_)));
   Adapted& known = adapted(user, taken);
   if (known.user != user || known.prbs != taken)
     known = {user, taken, adaptation_.search(snr_db, taken, layers)};
   const int mcs = known.choice.draw(random_);
-  const int prbs = adaptation_.widened(taken, mcs);
+  const int prbs = widened(taken, mcs);
   if (prbs > free) return;
 
   Backlog& backlog = log_.edit(backlogs_[user]);
-  grid.place(
-      {first_user_ + user, prbs, mcs, snr_db, backlog.oldest, layers, adaptation_.sharing().double_symbol()});
+  grid.place({first_user_ + user, prbs, mcs, snr_db, backlog.oldest, layers});
   // What is left is the newer part, taking the data to have come evenly.
   if (taken < backlog.prbs) backlog.oldest += (backlog.newest - backlog.oldest) * taken / backlog.prbs;
   backlog.prbs -= taken;

@@ -30,7 +30,6 @@ class ModelDemand {
   /// Leaves out the arrivals before the slot.
   void skip_to(Slot slot) { arrivals_.skip_to(slot); }
   void serve(Grid& grid);
-  const Sharing& sharing() const { return adaptation_.sharing(); }
   std::int64_t waiting_prbs() const { return waiting_prbs_; }
 
  private:

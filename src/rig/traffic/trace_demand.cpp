@@ -24,13 +24,12 @@ TraceDemand::TraceDemand(const Scenario& scenario, int site, const Channel& chan
 void TraceDemand::advance(Slot slot) {
   for (const TraceRow* row = cursor_.peek(); row != nullptr && row->slot <= slot; row = cursor_.peek()) {
     Queue& queue = log_.edit(state_.queues[row->carrier]);
-    const LinkAdaptation& link = adaptations_[row->carrier];
-    if (queue.prbs < kMostSlotsWaiting * link.sharing().most_users() *
-                         settings_.prbs_of(settings_.carrier_of(first_user_) + row->carrier) &&
+    if (queue.prbs <
+            kMostSlotsWaiting * settings_.prbs_of(settings_.carrier_of(first_user_) + row->carrier) &&
         queue.tail - queue.head < kMostRowsWaiting) {
       // Beyond the tail, so there is nothing to undo.
       TraceRow& waiting = row_at(row->carrier, queue.tail++) = *row;
-      waiting.prbs = static_cast<std::uint16_t>(link.widened(row->prbs, row->mcs));
+      waiting.prbs = static_cast<std::uint16_t>(widened(row->prbs, row->mcs));
       queue.prbs += waiting.prbs;
     }
     ++log_.edit(state_.rows_read.front());
@@ -46,21 +45,20 @@ void TraceDemand::skip_to(Slot slot) {
 void TraceDemand::serve(int carrier, Grid& grid) {
   Queue& queue = state_.queues[carrier];
   const UserId first_user = first_user_ + carrier * settings_.users_per_carrier;
-  for (std::uint64_t at = queue.head; at < queue.tail && grid.free_prbs(1) > 0; ++at) {
+  for (std::uint64_t at = queue.head; at < queue.tail && grid.free_prbs() > 0; ++at) {
     TraceRow& row = row_at(carrier, at);
     const UserId user = first_user + row.user;
     if (row.prbs == 0 || !grid.accepts(user)) continue;
-    const Sharing& sharing = adaptations_[carrier].sharing();
-    // A row may have been saved, or have waited, since its carrier had more.
-    const int layers = std::min(row.layers(), sharing.ports);
-    if (row.prbs > grid.free_prbs(layers)) {
+    if (row.prbs > grid.free_prbs()) {
       grid.pass_over(user);
       continue;
     }
+    // A row may have been saved, or have waited, since its carrier had more.
+    const int layers = std::min(row.layers(), settings_.carrier(settings_.carrier_of(user)).ul_layers);
     // A recorded MCS was chosen for the channel of its day, so that channel was at least good enough for it.
     const double snr_db =
         std::max(channel_.mean_snr_db(user), adaptations_[carrier].snr_needed_db(row.mcs, row.prbs, layers));
-    grid.place({user, row.prbs, row.mcs, snr_db, row.slot, layers, sharing.double_symbol()});
+    grid.place({user, row.prbs, row.mcs, snr_db, row.slot, layers});
     log_.edit(queue).prbs -= row.prbs;
     log_.edit(row).prbs = 0;
     while (queue.head < queue.tail && row_at(carrier, queue.head).prbs == 0) ++queue.head;

@@ -34,11 +34,9 @@ Upload::Upload(const Scenario& scenario, int site) {
   const LinkAdaptation link(scenario, carrier, Direction::kUplink);
   block_.layers = link.choose_layers(block_.mean_snr_db);
   block_.mcs = link.choose_mcs(block_.mean_snr_db, block_.prbs, block_.layers, random);
-  block_.double_symbol = link.sharing().double_symbol();
-  // The smallest block, 4 PRBs at MCS 0, has 16 bytes, or 13 with double-symbol DM-RS.
+  // The smallest block, 4 PRBs at MCS 0, has 16 bytes.
   bytes_per_block_ = protocol::checked_bytes(scenario.settings.carrier(carrier).block_check,
-                                             phy::short_block_bytes(block_.prbs, block_.mcs, block_.layers,
-                                                                    block_.double_symbol)) -
+                                             phy::short_block_bytes(block_.prbs, block_.mcs, block_.layers)) -
                      sizeof(BytesLeft) - protocol::kBlockCheckBytes;
   blocks_ = std::max<Seq>(1, (file_.size() + bytes_per_block_ - 1) / bytes_per_block_);
 }

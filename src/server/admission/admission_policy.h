@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "cores/meter.h"
-#include "protocol/downlink_windows.h"
 #include "protocol/placement.h"
 #include "server/admission/books.h"
 #include "server/admission/request.h"
@@ -46,8 +45,6 @@ class AdmissionPolicy {
 
   /// This server now decodes what the partner has granted, or no longer has to.
   virtual void on_takeover(NodeId /*partner*/, bool /*is_lost*/) {}
-  /// Until that slot, the partner has these cores, whatever the settings say.
-  virtual void on_partners_cores(NodeId /*partner*/, int /*cores*/, Slot /*until*/) {}
   /// A plan for a partner has come.
   virtual void on_partners_plan(Slot /*slot*/) {}
   /// The uplink work that the partner is expected to have granted has changed by `more`, and the part of it
@@ -71,12 +68,7 @@ class AdmissionPolicy {
   virtual protocol::SampleWindow samples(Slot /*slot*/) const { return {}; }
   /// As protocol::Haste::time once the dealer has answered, or 0.
   virtual Nanos haste(Slot /*slot*/) const { return 0; }
-  /// When the pool sends this slot. None before the host's report, and it may change with the dealer's
-  /// answer.
-  virtual std::optional<protocol::DownlinkWindow> downlink_window(Slot /*slot*/) const {
-    return std::nullopt;
-  }
-  /// The share of that window which the pool wants.
+  /// The share of the link that the pool has granted for this slot.
   virtual double downlink_use(Slot /*slot*/) const { return 0; }
   /// How long the link would take for all that the pool wants in it, or a host's port if that is longer. None
   /// until the dealer has said.
@@ -102,7 +94,6 @@ struct AdmissionSetup {
   HostBooks& books;
   NodeId self;
   int shard = 0;
-  int cores = settings.cores_of(self);  ///< as Context::cores
 };
 
 /// The one that the settings' policy names.

@@ -24,12 +24,6 @@ struct alignas(64) LinkPage {
   SlotCounter reported;  ///< how many plans had come by the report
 };
 
-/// When one slot's downlink is sent, in nanoseconds of the link, as in protocol::DownlinkWindows::within.
-struct alignas(64) DownlinkPage {
-  SlotCounter room;
-  SlotCounter wanted;  ///< by the pool. It is a guess until the dealer has answered
-};
-
 /// What decides how far the samples' windows are stretched.
 struct alignas(64) WindowPage {
   SlotCounter stretch;    ///< one more than the slot's, once its first plan has come
@@ -68,33 +62,29 @@ struct HostBooks {
       : slots(protocol::Timing(settings).open_slots),
         cores(slots, settings.most_servers(), lane_count),
         link{SlotRing<LinkPage>(slots), SlotRing<LinkPage>(slots)},
-        downlink(slots),
         port(slots),
         path(slots),
         trips(slots),
         window(slots),
         haste(slots),
-        first_windows(settings) {}
+        windows(settings) {}
 
-  const protocol::SampleWindows& windows() const { return *latest_windows.load(std::memory_order_acquire); }
   /// When the sites send a slot's samples. That of a slot without a plan yet may still change.
   protocol::SampleWindow samples(Slot slot) const {
     const std::int64_t fixed = window[slot].stretch.get(slot);
-    return windows().at(slot, fixed > 0 ? static_cast<protocol::Stretch>(fixed - 1)
-                                        : stretch.load(std::memory_order_relaxed));
+    return windows.at(slot, fixed > 0 ? static_cast<protocol::Stretch>(fixed - 1)
+                                      : stretch.load(std::memory_order_relaxed));
   }
 
   Slot slots;
   cores::Books cores;
   std::array<SlotRing<LinkPage>, 2> link;  ///< by direction
-  SlotRing<DownlinkPage> downlink;
   SlotRing<PortPage> port;
   SlotRing<PathPage> path;
   RoundTrips trips;
   SlotRing<WindowPage> window;
   SlotRing<HastePage> haste;
-  const protocol::SampleWindows first_windows;
-  std::atomic<const protocol::SampleWindows*> latest_windows = &first_windows;  ///< or an Edition's
+  protocol::SampleWindows windows;
   alignas(64) std::atomic<protocol::Stretch> stretch =
       protocol::kUnknownStretch;              ///< as the dealer last said
   std::atomic<protocol::Stretch> barred = 0;  ///< as in LinkNews

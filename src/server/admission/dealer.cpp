@@ -18,29 +18,17 @@ Dealer::Dealer(protocol::Context& context, Peers& peers, bool downlink, protocol
     : context_(context),
       peers_(peers),
       downlink_(downlink),
+      timing_(timing),
       listener_(std::move(listener)),
       tree_(context.settings.servers),
       asked_(peers.size(), kLongAgo) {
-  grow(timing);
+  grow();
 }
 
-void Dealer::grow(protocol::Timing::Round timing) {
-  timing_ = timing;
+void Dealer::grow() {
   largest_block_ = protocol::uplink_bytes(context_.settings, context_.settings.prbs, phy::kMaxMcs);
   tree_ = DealingTree(context_.settings.servers);
   tiers_.resize(tree_.tiers(), SlotRing<Table>(kOpenTables));
-  const protocol::Settings& settings = context_.settings;
-  dealers_.assign(tiers_.size(), {});
-  for (int tier = 0, offices = settings.count_offices(); tier < tree_.tiers(); ++tier) {
-    // The first few may all stand in one office, and the link must still be shared once that is lost.
-    std::vector<int> of_office(offices);
-    for (int first = DealingTree::first_dealer(context_.self.index(), tier), index = first;
-         index < context_.self.index(); ++index) {
-      const int earlier = of_office[settings.office_of(NodeId::server(index))]++;
-      if (index < first + DealingTree::kFanOut || earlier < DealingTree::kDealersPerSpan)
-        dealers_[tier].push_back(NodeId::server(index));
-    }
-  }
 }
 
 // A dead dealer takes the spare bytes of every report with it, and is not given up as down for milliseconds.
@@ -55,8 +43,11 @@ bool Dealer::try_asking(NodeId dealer) {
 
 void Dealer::report(LinkReport report) {
   report.downlink = downlink_;
+  const int self = context_.self.index();
+  const int first = DealingTree::first_dealer(self, report.tier);
   bool has_lost_one = false;
-  for (const NodeId dealer : dealers_[report.tier]) {
+  for (int index = first; index < std::min(self, first + DealingTree::kFanOut); ++index) {
+    const NodeId dealer = NodeId::server(index);
     if (try_asking(dealer)) {
       peers_.to(dealer, context_.now).add(report);
       return;
@@ -119,8 +110,7 @@ void add_report(LinkReport& sum, const LinkReport& report) {
               sum.news.queued.with(report.news.queued),
               {on_wire(std::int64_t{sum.news.demand.asked} + report.news.demand.asked),
                on_wire(std::int64_t{sum.news.demand.share} + report.news.demand.share),
-               std::max(sum.news.demand.port_time, report.news.demand.port_time)},
-              std::max(sum.news.room, report.news.room)};
+               std::max(sum.news.demand.port_time, report.news.demand.port_time)}};
 }
 
 void Dealer::close(Table& table, int tier) {

@@ -24,7 +24,7 @@ class Dealer {
 
   Dealer(protocol::Context& context, Peers& peers, bool downlink, protocol::Timing::Round timing,
          Listener listener);
-  void grow(protocol::Timing::Round timing);
+  void grow();
 
   /// At most once for a slot.
   void report(protocol::LinkReport report);
@@ -66,14 +66,13 @@ class Dealer {
   protocol::Context& context_;
   Peers& peers_;
   bool downlink_;
-  protocol::Timing::Round timing_{};
+  protocol::Timing::Round timing_;
   Listener listener_;
   std::int64_t largest_block_ = 0;
   std::int64_t debt_ = 0;
   DealingTree tree_;
   std::vector<SlotRing<Table>> tiers_;
-  std::vector<std::vector<NodeId>> dealers_;  ///< by tier: those that come before this server
-  std::vector<Nanos> asked_;                  ///< by peer: the first report since it was last heard
+  std::vector<Nanos> asked_;  ///< by peer: the first report since it was last heard
   Nanos due_ = kNever;
 };
 

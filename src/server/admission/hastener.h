@@ -14,7 +14,7 @@ class Hastener {
   Hastener(const protocol::Settings& settings, HostBooks& books) : settings_(settings), books_(books) {}
 
   void on_plan(Slot slot, std::int64_t asked, std::int64_t share) {
-    if (!books_.windows().stands_out(slot)) return;
+    if (!books_.windows.stands_out(slot)) return;
     books_.haste[slot].asked.add(slot, asked);
     books_.haste[slot].share.add(slot, share);
   }

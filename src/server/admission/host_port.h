@@ -9,10 +9,8 @@ namespace ranpool::server {
 /// A host's port, as one shard sees it.
 class HostPort {
  public:
-  HostPort(protocol::PortShares shares, HostBooks& books)
-      : shares_(shares), books_(books), pages_(books.port) {}
-  /// The uplink's share follows with the next tick.
-  void follow(protocol::PortShares shares) { shares_ = shares; }
+  HostPort(const protocol::Settings& settings, HostBooks& books)
+      : shares_(settings), books_(books), pages_(books.port) {}
 
   void on_handed_in(Slot slot, std::int64_t bytes) { pages_[slot].handed_in.add(slot, bytes); }
   std::int64_t handed_in(Slot slot) const { return pages_[slot].handed_in.get(slot); }

@@ -36,6 +36,12 @@ bool LinkArbiter::try_take(const Request& request) {
                                                       request.bytes + kept_from(request), SlotCounter::kMost);
 }
 
+double LinkArbiter::use(Slot slot) const {
+  const LinkPage& page = pages_[slot];
+  const std::int64_t all = page.brought.get(slot);
+  return all > 0 ? 1 - static_cast<double>(page.left.get(slot)) / static_cast<double>(all) : 1;
+}
+
 std::optional<Nanos> LinkArbiter::load(Slot slot) const {
   const LinkPage& page = pages_[slot];
   if (page.dealt.get(slot) == 0 || page.plans.get(slot) != page.reported.get(slot)) return std::nullopt;
@@ -48,19 +54,16 @@ bool LinkArbiter::is_gathered(Slot slot, Nanos now, int more) const {
          (has_plans(slot - 1) && pages_[slot].plans.get(slot) + more >= pages_[slot - 1].plans.get(slot - 1));
 }
 
-std::optional<Slot> LinkArbiter::due(Nanos now, Nanos poll, bool follows_deal, Nanos& wake) {
-  if (!gathering_) wake = std::min(wake, reports_.advance(now, [&](Slot slot) { gathering_ = slot; }));
-  if (!gathering_) return std::nullopt;
-  const Nanos latest = slot_start(*gathering_) + timing_.reports;
-  if (now >= latest || (is_gathered(*gathering_, now) && (!follows_deal || has_deal(*gathering_ - 1))))
-    return std::exchange(gathering_, std::nullopt);
-  wake = std::min({wake, poll, latest});
-  return std::nullopt;
-}
-
 // Excess waits for the dealer even if it could be paid for here, since another server may want those bytes
 // for a conforming block.
-protocol::LinkReport LinkArbiter::take_report(Slot slot) {
+std::optional<protocol::LinkReport> LinkArbiter::take_report(Nanos now, Nanos poll, Nanos& wake) {
+  if (!gathering_) wake = std::min(wake, reports_.advance(now, [&](Slot slot) { gathering_ = slot; }));
+  if (!gathering_) return std::nullopt;
+  if (!is_gathered(*gathering_, now)) {
+    wake = std::min({wake, poll, slot_start(*gathering_) + timing_.reports});
+    return std::nullopt;
+  }
+  const Slot slot = *std::exchange(gathering_, std::nullopt);
   reported_[slot] = slot;
   LinkPage& page = pages_[slot];
   Wants wanted = wants(slot);
@@ -90,12 +93,11 @@ protocol::LinkReport LinkArbiter::take_report(Slot slot) {
                               .news = {.demand = demand}};
 }
 
-bool LinkArbiter::on_deal(Slot slot, std::int64_t bytes, Nanos load) {
-  if (reported_[slot] != slot) return false;
+void LinkArbiter::on_deal(Slot slot, std::int64_t bytes, Nanos load) {
+  if (reported_[slot] != slot) return;
   reported_[slot].reset();
   pages_[slot].left.add(slot, bytes);
   pages_[slot].dealt.set(slot, 1 + load);
-  return true;
 }
 
 }  // namespace ranpool::server

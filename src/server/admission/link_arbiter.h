@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cmath>
 #include <optional>
 
 #include "server/admission/books.h"
@@ -26,11 +25,7 @@ class LinkArbiter {
   /// A pool `is_sparse` if it has fewer sites than servers.
   LinkArbiter(SlotRing<LinkPage>& pages, protocol::Timing::Round timing, bool is_sparse)
       : pages_(pages), timing_(timing), is_sparse_(is_sparse), reports_(timing.opens, 1) {}
-  void follow(protocol::Timing::Round timing, bool is_sparse) {
-    timing_ = timing;
-    is_sparse_ = is_sparse;
-    reports_.move_to(timing.opens);
-  }
+  void set_sparse(bool is_sparse) { is_sparse_ = is_sparse; }
 
   void bring(Slot slot, std::int64_t bytes, int plans);
   /// What one shard waits for has changed.
@@ -43,32 +38,25 @@ class LinkArbiter {
     pages_[request.place.slot].left.add(request.place.slot, request.unpaid_bytes());
   }
 
+  /// How full the link is. The dealer gives each host an equal part of what nobody wants.
+  double use(Slot slot) const;
+
   /// What the dealer gave with its answer, unless this host has had more plans than it reported.
   std::optional<Nanos> load(Slot slot) const;
 
   bool has_plans(Slot slot) const { return pages_[slot].plans.get(slot) > 0; }
-  bool has_deal(Slot slot) const { return pages_[slot].dealt.get(slot) > 0; }
   /// Whether the slot's plans are all here, or no longer worth waiting for, with `more` that are not counted
   /// yet.
   bool is_gathered(Slot slot, Nanos now, int more = 0) const;
   /// The same of the dealer's answer.
   bool is_dealt(Slot slot, Nanos now) const {
-    return has_deal(slot) || now >= slot_start(slot) + timing_.dealt;
+    return pages_[slot].dealt.get(slot) > 0 || now >= slot_start(slot) + timing_.dealt;
   }
 
   // For the first shard.
-  /// The slot whose report is due. One that `follows_deal` waits for the answer about the slot before, as for
-  /// its plans. Lowers `wake` to when to ask again.
-  std::optional<Slot> due(Nanos now, Nanos poll, bool follows_deal, Nanos& wake);
-  /// The slot has the link for so many times as long as its sites have brought bytes for.
-  void lengthen(Slot slot, double times) {
-    bring(slot,
-          std::llround(std::max((times - 1) * static_cast<double>(pages_[slot].brought.get(slot)), 0.0)), 0);
-  }
-  /// What must go to the dealer for the slot that is due.
-  protocol::LinkReport take_report(Slot slot);
-  /// Returns whether it was the awaited answer.
-  bool on_deal(Slot slot, std::int64_t bytes, Nanos load = 0);
+  /// What must go to the dealer, once for each slot. Lowers `wake` to when to ask again.
+  std::optional<protocol::LinkReport> take_report(Nanos now, Nanos poll, Nanos& wake);
+  void on_deal(Slot slot, std::int64_t bytes, Nanos load = 0);
 
  private:
   std::int64_t kept_from(const Request& request) const;

@@ -17,15 +17,9 @@ class LinkGovernor {
       : stated_(settings.link_gbps / 8 * kSlotTime),
         least_share_(kDrainShare * kLeastGbps / std::max(settings.link_gbps, 1.0)),
         probe_(probe_within(protocol::Timing(settings))),
-        fibre_(2 * settings.as_founded().fibre_delay),
+        fibre_(2 * settings.fibre_delay),
         harmless_(kShortQueue + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
         empty_trip_(fibre_ + kShortQueue) {}
-  /// What it has learnt is of no use for another link.
-  void follow(const protocol::Settings& settings) {
-    const LinkGovernor anew(settings);
-    if (anew.stated_ != stated_) *this = anew;
-    probe_ = anew.probe_;
-  }
 
   /// Once a slot, with its quickest round trip or kNever: one slow packet is a stall somewhere, and only all
   /// is a queue. `delivered` is the bytes that lately reached the whole pool in one slot, and `is_short` says

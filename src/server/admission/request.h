@@ -34,12 +34,11 @@ struct Request {
   bool is_recovery = false;  ///< of acknowledged blocks: it comes first, and is nobody's after a crash
 
   // Set by admission.
-  Nanos largest = 0;        ///< if it stands for several blocks: the jobs of the largest
-  float rank = 0;           ///< the lowest is served first
-  float tokens = 0;         ///< how much of the queue it may use, from 0 to 1
-  bool owed = false;        ///< it goes on its site's guaranteed share
-  bool is_paid = false;     ///< its site's share of the link was set aside for it
-  bool is_put_off = false;  ///< its encoding has the cores only after the decoding that is under way
+  Nanos largest = 0;     ///< if it stands for several blocks: the jobs of the largest
+  float rank = 0;        ///< the lowest is served first
+  float tokens = 0;      ///< how much of the queue it may use, from 0 to 1
+  bool owed = false;     ///< it goes on its site's guaranteed share
+  bool is_paid = false;  ///< its site's share of the link was set aside for it
   Answer answer = Answer::kNone;
   Cause cause = Cause::kCores;
 
@@ -56,8 +55,7 @@ struct Posting {
   std::optional<std::int64_t> message_bytes = {};
   /// What an uplink plan's blocks and messages would take of the link, which is the same at both servers.
   std::optional<std::int64_t> plan_bytes = {};
-  int waiting = 0;              ///< as in the PlanHeader
-  std::int64_t link_ahead = 0;  ///< as protocol::LinkAhead
+  int waiting = 0;  ///< as in the PlanHeader
 };
 
 }  // namespace ranpool::server

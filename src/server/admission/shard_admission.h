@@ -18,8 +18,6 @@ class ShardAdmission {
   void on_job(Nanos spent, Nanos by_table, bool is_whole) {
     measured_.jobs.add(spent, by_table + kPerJob, scale_, is_whole);
   }
-  /// Other cores have spent this on the shard's packets, as its readers do.
-  void on_sending(Nanos spent) { sending_ += spent; }
   /// A block that this server granted has been decoded, or dropped.
   void on_result(Slot slot) {
     const protocol::Timing& timing = context_.timing;
@@ -52,15 +50,12 @@ class ShardAdmission {
   void tick();
 
  private:
-  void record_window(Slot slot) const;
   Dealer dealer(Peers& peers, Direction direction);
   Nanos deal();
 
   protocol::Context& context_;
-  const Peers& peers_;
   std::unique_ptr<AdmissionPolicy> policy_;
   cores::Measurements measured_;
-  Nanos sending_ = 0;
   double scale_ = 1;
   std::array<Dealer, 2> dealers_;
   bool has_deal_ = false;

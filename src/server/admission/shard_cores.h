@@ -17,8 +17,6 @@ class ShardCores {
   /// Once a slot. Samples may come `lag` late, behind a block on the link.
   void tick(Nanos now, const cores::Measurements& measured, Nanos lag);
   void on_takeover(NodeId partner, bool is_lost) { cores_.on_takeover(partner.index(), is_lost); }
-  /// As cores::Partner::weight.
-  void reweigh(NodeId partner, double weight, Slot until) { told_[partner.index()] = {weight, until}; }
   void on_queued(int lane, Slot slot, Nanos work) { cores_.on_queued(lane, slot, work); }
   void on_handed_in(Slot slot, std::int64_t bytes);
   void expect(const SiteSlot& place, Work more, Work unsure);
@@ -38,11 +36,11 @@ class ShardCores {
   std::optional<Cause> refuses_packets(const Request& request) const;
   /// These book the request if it would end in time, or say why not.
   std::optional<Cause> try_uplink(const Request& request);
-  std::optional<Cause> try_downlink(Request& request);
+  std::optional<Cause> try_downlink(const Request& request);
 
   bool have_spare_time() const { return cores_.have_spare_time(); }
-  cores::PromisedWork& lane(int index) { return cores_.lane(index); }
-  const cores::PromisedWork& lane(int index) const { return cores_.lane(index); }
+  cores::Ledger& lane(int index) { return cores_.lane(index); }
+  const cores::Ledger& lane(int index) const { return cores_.lane(index); }
   const cores::Meter& meter() const { return cores_.meter(); }
   const HostPort& port() const { return port_; }
 
@@ -54,13 +52,11 @@ class ShardCores {
   cores::Claim claim_of(const SiteSlot& place) const;
   cores::Claim claim_of(const Request& request) const;
 
-  protocol::Timing timing_;
+  const protocol::Timing timing_;
   const int mtu_;
-  Slot most_put_off_ = 0;
   HostPort port_;
   cores::Cores cores_;
-  std::vector<cores::Partner> partners_;       ///< by server
-  std::vector<std::pair<double, Slot>> told_;  ///< by server, from `reweigh`
+  std::vector<cores::Partner> partners_;    ///< by server
   std::vector<std::vector<int>> sites_on_;  ///< by server: this shard's sites there, while all servers live
   int sites_ = 0;                           ///< of this shard, in the whole pool
 };

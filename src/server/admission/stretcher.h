@@ -34,7 +34,7 @@ class Stretcher {
   }
 
   /// What the windows now take of the time for decoding.
-  Nanos delay() const { return books_.windows().delay(stretch()); }
+  Nanos delay() const { return books_.windows.delay(stretch()); }
   /// Once a slot, with the most of the usual time for decoding that any result took. No sum of work shows a
   /// slow host's widest block, or a site that sends late.
   void tick(double latest_result) {
@@ -79,7 +79,7 @@ class Stretcher {
 
   /// The next slot may have half as much again.
   protocol::Stretch with_headroom(Slot slot, Nanos time) const {
-    return books_.windows().stretch_for(slot, time + time / 2);
+    return books_.windows.stretch_for(slot, time + time / 2);
   }
   protocol::Stretch stretch() const { return books_.stretch.load(std::memory_order_relaxed); }
 

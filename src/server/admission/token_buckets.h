@@ -25,11 +25,10 @@ class TokenBuckets {
 
   /// `weights` has each site's expected work, where the mean site has 1.
   explicit TokenBuckets(const std::vector<double>& weights) { set_weights(weights); }
-  /// `parts` are those of the sites that the shard's groups are, if any is not whole.
-  void set_weights(const std::vector<double>& weights, std::span<const double> parts = {}) {
+  void set_weights(const std::vector<double>& weights) {
     sites_.resize(weights.size());
     for (std::size_t site = 0; site < weights.size(); ++site)
-      sites_[site].share = kRateShare * (1 + weights[site]) * (parts.empty() ? 1 : parts[site]);
+      sites_[site].share = kRateShare * (1 + weights[site]);
   }
 
   void set_rate(Rate rate) { rate_ = rate; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/downlink_windows.h"
 #include "server/admission/admission_policy.h"
 #include "server/admission/hastener.h"
 #include "server/admission/link_arbiter.h"
@@ -30,9 +31,6 @@ class TrunkAdmission final : public AdmissionPolicy {
     cores_.on_handed_in(slot_at(arrived), static_cast<std::int64_t>(bytes));
   }
   void on_takeover(NodeId partner, bool is_lost) override { cores_.on_takeover(partner, is_lost); }
-  void on_partners_cores(NodeId partner, int cores, Slot until) override {
-    cores_.reweigh(partner, static_cast<double>(own_cores_) / std::max(cores, 1), until);
-  }
   void on_partners_plan(Slot slot) override;
   void expect(const SiteSlot& place, Work more, Work unsure) override { cores_.expect(place, more, unsure); }
   bool overfills_port(Slot slot, std::int64_t bytes, std::int64_t claim) override {
@@ -47,8 +45,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   void on_offer_failed(const Request& request) override { stretcher_.on_offer_failed(request); }
   protocol::SampleWindow samples(Slot slot) const override { return books_.samples(slot); }
   Nanos haste(Slot slot) const override { return hastener_.length(slot); }
-  std::optional<protocol::DownlinkWindow> downlink_window(Slot slot) const override;
-  double downlink_use(Slot slot) const override;
+  double downlink_use(Slot slot) const override { return way_of(Direction::kDownlink).link.use(slot); }
   std::optional<Nanos> downlink_load(Slot slot) const override {
     return way_of(Direction::kDownlink).link.load(slot);
   }
@@ -81,9 +78,9 @@ class TrunkAdmission final : public AdmissionPolicy {
   Way& way_of(Direction direction) { return ways_[static_cast<std::size_t>(direction)]; }
   const Way& way_of(Direction direction) const { return ways_[static_cast<std::size_t>(direction)]; }
   Queue& open(Direction direction, Slot slot);
-  std::int64_t guarantee(int site, Slot slot) const;
-  protocol::LinkReport report_uplink(Slot slot, Nanos now);
-  protocol::LinkReport report_downlink(Slot slot);
+  std::int64_t guarantee(Slot slot) const;
+  /// How many slots of the link a tick's downlink is granted.
+  double downlink_slots(Slot slot) const;
   void serve(Direction direction, Queue& queue, Nanos now);
   bool must_wait(int lane, Nanos work) const;
   bool has_room_for(std::span<const Request> requests) const;
@@ -95,12 +92,8 @@ class TrunkAdmission final : public AdmissionPolicy {
   void look_for_spare_time();
 
   const protocol::Settings& settings_;
-  const NodeId self_;
-  const int own_cores_;
-  protocol::Timing timing_;
+  const protocol::Timing timing_;
   protocol::DownlinkWindows downlink_windows_{settings_};
-  Slot tdd_period_ = settings_.tdd_period();
-  int all_cores_ = settings_.all_cores();
   HostBooks& books_;
   SlotRing<PathPage>& path_;
   ShardCores cores_;
@@ -108,7 +101,6 @@ class TrunkAdmission final : public AdmissionPolicy {
   Stretcher stretcher_{settings_, books_};
   Hastener hastener_{settings_, books_};
   std::array<Way, 2> ways_;
-  std::vector<double> parts_;              ///< by site: the share of it that this shard's group is
   std::vector<int> home_sites_;            ///< the shard's that have this server first in their list
   std::vector<Slot> heard_;                ///< by site
   std::vector<RoundTrips::Group> groups_;  ///< by site

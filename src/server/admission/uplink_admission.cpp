@@ -30,14 +30,20 @@ Nanos last_refusal(const protocol::Context& context) {
 }
 
 // A block is refused only in uplink slots, but starves in all. The top count must stay a real one.
-std::uint8_t slots_waited(const protocol::Settings& settings, UserId user, std::uint8_t refusals) {
-  if (refusals == 0 || refusals == UINT8_MAX) return refusals;
-  // A scheduler retransmits in a slot of the same kind.
-  const std::string_view pattern = settings.carrier(settings.carrier_of(user)).pattern(settings.tdd_pattern);
-  const auto uplink_slots = std::ranges::count(pattern, 'U');
-  if (uplink_slots == 0) return refusals;
+std::uint8_t slots_waited(std::string_view tdd_pattern, std::uint8_t refusals) {
+  const auto uplink_slots = std::ranges::count(tdd_pattern, 'U');
+  if (uplink_slots == 0 || refusals == UINT8_MAX) return refusals;
   return static_cast<std::uint8_t>(
-      std::min<std::int64_t>(refusals * std::ssize(pattern) / uplink_slots, UINT8_MAX - 1));
+      std::min<std::int64_t>(refusals * std::ssize(tdd_pattern) / uplink_slots, UINT8_MAX - 1));
+}
+
+// Each earlier reception is estimated and demapped again, and demapping is about half of a code block's time.
+phy::DecodeCost cost_with_combining(const phy::Config& config, const phy::Pusch& pusch) {
+  phy::DecodeCost cost = phy::decode_cost(config, pusch);
+  if (config.kind == phy::Config::Kind::kTunable) return cost;
+  cost.estimation += cost.estimation * pusch.transmission;
+  cost.code_block += cost.code_block * pusch.transmission / 2;
+  return cost;
 }
 
 // The sites that have waited longest are the last that a standby refuses.
@@ -75,12 +81,6 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
   borne_.reserve(parts.context.settings.sites);
 }
 
-void UplinkAdmission::grow() {
-  grants_.move_to(parts_.context.timing.grants);
-  cover_.move_to(parts_.context.timing.cover_admission);
-  refusals_.move_to(last_refusal(parts_.context));
-}
-
 fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Attempt& attempt) {
   fronthaul::Section section = attempt.section;
   section.id = slot.id_of(attempt).index | (slot.is_owner ? 0 : protocol::kGrantedByStandby);
@@ -90,7 +90,7 @@ fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Att
 void UplinkAdmission::measure(Attempt& attempt) const {
   const protocol::Settings& settings = parts_.context.settings;
   const int block_bytes = attempt.pusch.pdu.tb_size;
-  const phy::DecodeCost cost = phy::decode_cost(settings.phy, attempt.pusch, attempt.pusch.transmission + 1);
+  const phy::DecodeCost cost = cost_with_combining(settings.phy, attempt.pusch);
   attempt.link_bytes = static_cast<std::int32_t>(protocol::uplink_bytes(settings, attempt.pusch));
   const std::int64_t samples = attempt.link_bytes / settings.uplink_copies;
   // The block itself goes to one of the two.
@@ -99,11 +99,11 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   attempt.code_blocks = static_cast<std::uint16_t>(cost.code_blocks);
   // Each part costs all of the block's packets and estimation, so smaller ones would win little and take very
   // many attempts.
-  const Nanos idle = cost.code_block * (parts_.context.cores - 1);
+  const Nanos idle = cost.code_block * (settings.cores_per_server - 1);
   const Nanos most = std::max(policy_.largest_block() - cost.estimation - idle, attempt.work.packets / 2);
   if (cost.code_block * cost.code_blocks > most) {
     // Code blocks that all run at once take no longer than one.
-    const Nanos part = std::max<Nanos>({most / cost.code_block, parts_.context.cores / 2, 1});
+    const Nanos part = std::max<Nanos>({most / cost.code_block, settings.cores_per_server / 2, 1});
     attempt.code_blocks = static_cast<std::uint16_t>(std::min<Nanos>(part, cost.code_blocks));
     attempt.work.jobs = cost.estimation + cost.code_block * attempt.code_blocks;
   }
@@ -117,10 +117,6 @@ void UplinkAdmission::on_plan(UplinkSlot& slot) {
   if (slot.is_owner || (!admission.in_hand && parts_.peers.is_absent(slot.partner)))
     return request(slot, true);
   policy_.on_partners_plan(slot.slot);
-  if (const protocol::Context& context = parts_.context;
-      slot.slot % protocol::FewerCores::kEvery == 0 &&
-      context.cores < context.settings.cores_of(context.self))
-    parts_.peers.to(slot.partner).add(protocol::FewerCores{static_cast<std::uint16_t>(context.cores)});
   // The owner knows nothing of this disk.
   if (parts_.context.settings.acks_after_disk() && !fits_disk(slot, store_)) return bar(slot, Cause::kDisk);
   if (!admission.told) expect(slot, admission.asked, false);
@@ -139,7 +135,7 @@ Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& atte
           .serial = attempt.serial,
           .bytes = attempt.link_bytes,
           .index = slot.id_of(attempt).index,
-          .waited = slots_waited(parts_.context.settings, attempt.entry.block.user, attempt.entry.waited)};
+          .waited = slots_waited(parts_.context.settings.tdd_pattern, attempt.entry.waited)};
 }
 
 Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
@@ -188,8 +184,7 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
   Posting posting{.direction = Direction::kUplink,
                   .place = slot.place(),
                   .plan_bytes = plan_bytes,
-                  .waiting = slot.waiting,
-                  .link_ahead = slot.link_ahead};
+                  .waiting = slot.waiting};
   // An owner that is silent only to this server has brought the site's share of the link itself.
   if (is_new && (slot.is_owner || !slot.site_hears_partner)) posting.message_bytes = message_bytes;
   slot.admission.unanswered = requests_.size();

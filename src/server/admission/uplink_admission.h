@@ -14,7 +14,6 @@ namespace ranpool::server {
 class UplinkAdmission {
  public:
   UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store);
-  void grow();
 
   /// Sets its bytes, its work and how much of it is to be decoded.
   void measure(Attempt& attempt) const;

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "protocol/downlink_windows.h"
-#include "server/downlink/send_job.h"
 #include "server/parts.h"
 
 namespace ranpool::server {
@@ -14,7 +13,6 @@ struct EncodedSlot {
   Slot slot = 0;
   ArenaArray<MutableBytes> trains;  ///< as protocol::Train::finish returns them
   Buffer memory;                    ///< which they lie in
-  std::size_t others_bytes = 0;     ///< that the site's other groups send over its link
 };
 
 /// Sends encoded slots to their sites, no faster than the links can take them.
@@ -25,7 +23,6 @@ class Pacer {
 
   void add(EncodedSlot encoded);
   void cancel(int site, Slot slot);
-  void on_job_done(const SendJob& job);
   /// Sends what is due, and calls `visit(site, slot)` for each slot that has no more to send. Returns when to
   /// call again.
   template <typename Visit>
@@ -46,30 +43,21 @@ class Pacer {
     EncodedSlot encoded;
     std::size_t bytes = 0;
     std::size_t bytes_sent = 0;
-    Nanos encoded_at = 0;
-    Nanos follows = kLongAgo;  ///< when the site's slot before it ends
     Nanos from = 0;
     Nanos length = 0;
     Nanos due = kLongAgo;
-    int jobs = 0;           ///< that are sending it
-    bool is_large = false;  ///< the train that is under way
-    const MutableBytes* train = nullptr;
     bool is_settled = false;  ///< `from` and `length` change no more
   };
 
-  /// Sets when it is sent, by what is known of the pool's load so far.
-  void plan(Stream& stream) const;
+  void hasten(Stream& stream) const;
   /// Returns whether there is more.
   bool send(Stream& stream);
-  /// Has a job send the part of a train from `first` to `rest`, if there is any, and moves `first` on.
-  void hand_off(Stream& stream, std::uint8_t*& first, MutableBytes rest);
 
   Parts parts_;
   const protocol::DownlinkWindows& windows_;
   std::vector<Stream> streams_;
   Nanos due_ = kNever;
-  bool awaits_deal_ =
-      false;  ///< some stream may be planned anew once the dealer has said how full the link is
+  bool awaits_deal_ = false;  ///< some stream may go sooner once the dealer has said how full the link is
 };
 
 }  // namespace ranpool::server

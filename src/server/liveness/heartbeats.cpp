@@ -1,7 +1,5 @@
 #include "server/liveness/heartbeats.h"
 
-#include "protocol/readers.h"
-
 namespace ranpool::server {
 namespace {
 
@@ -48,7 +46,7 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
       // Only a shard has heard the newer start, and a server that counts as down sends shards nothing to
       // correct.
       const auto [life, boot] = liveness_.newest(from);
-      return context_.present_boots.adopt(
+      return context_.incarnations.adopt(
           {.from = from, .life = life, .sent = datagram.envelope.sent, .boot = boot});
     }
     update();
@@ -61,8 +59,11 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
     if (hello.hears_you != sender.state.hears_me || hello.stalled != sender.state.stalled)
       liveness_.on_hello(from, hello);
   };
-  if (!context_.is_server(from) || !protocol::read_messages(datagram.messages, on_hello))
-    context_.count(node::Counter::bad_messages);
+  const bool good = context_.is_server(from) &&
+                    fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+                      return type == Hello::kType && protocol::for_each_entry<Hello>(payload, on_hello);
+                    });
+  if (!good) context_.count(node::Counter::bad_messages);
 }
 
 void Heartbeats::update() {

@@ -2,7 +2,6 @@
 
 #include <mutex>
 
-#include "protocol/offices.h"
 #include "server/admission/dealing_tree.h"
 
 namespace ranpool::server {
@@ -39,12 +38,6 @@ void Liveness::meet(const protocol::Settings& settings, const protocol::Placemen
       add_contact(NodeId::server(other));
   }
   for (const NodeId standby : placement.standbys_of(self)) add_contact(standby);
-  // Those may all be lost with another office, and a stranger would be found too late for an ACK.
-  if (settings.count_offices() == 1) return;
-  for (int step = 1; step < settings.servers; ++step) {
-    const NodeId next = NodeId::server((self.index() + step) % settings.servers);
-    if (separation(settings, self, next) == protocol::Separation::kApart) return add_contact(next);
-  }
 }
 
 void Liveness::add_contact(NodeId server) {

@@ -50,22 +50,10 @@ bool Peers::any_up() const {
 
 NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
   if (preferred != avoided && can_hold(preferred)) return preferred;
-  const int group = std::max(context_.group_of(site), 0);
-  const protocol::Settings& settings = context_.settings;
-  // A whole office may have gone with a silent one, and most of its servers are missed only after the
-  // deadline.
-  const NodeId lost = avoided ? avoided : preferred;
-  const bool is_lost_afar = knows(lost) && is_absent(lost) && settings.span_offices(context_.self, lost);
-  const auto is_in_doubt = [&](NodeId server) {
-    return is_lost_afar && settings.office_of(server) == settings.office_of(lost) &&
-           heard(server) < heard(lost) + settings.silence * 3 / 4;
-  };
   // One that is idle comes last, and is not ruled out, since this map may lack its return.
   const auto rank = [&](NodeId server) {
-    return std::tuple(!is_in_service(server), server == avoided, is_in_doubt(server),
-                      !settings.span_offices(context_.self, server),
-                      !placement().pair(site, group).has(server),
-                      placement().spare_rank(site, server, group));
+    return std::tuple(!is_in_service(server), server == avoided, !placement().pair(site).has(server),
+                      placement().spare_rank(site, server));
   };
   NodeId best;
   for (const NodeId server : contacts()) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/inquiry_messages.h"
+#include "protocol/ledger_messages.h"
 #include "server/storage/store.h"
 
 namespace ranpool::server {
@@ -17,16 +17,13 @@ class CensusTaker {
         answers_(context, NodeId::upper(0)) {}
 
   /// These return whether the message was good.
-  bool on_lease_grant(NodeId upper, const protocol::LeaseGrant& grant);
-  bool on_lease_renewal(NodeId upper, const protocol::LeaseRenewal& renewal);
+  bool on_permit(NodeId upper, const protocol::Permit& permit);
+  bool on_renewal(NodeId upper, const protocol::Renewal& renewal);
   bool on_census(NodeId upper, const protocol::Census& census);
-  bool on_inquiry(NodeId upper, const protocol::AskFreed& asked);
   /// After a datagram, so that the answers for all of its sites share one.
   void flush() { answers_.flush(); }
 
  private:
-  /// The end of the places from `first` on that this shard speaks for, if it knows them.
-  std::optional<std::uint32_t> end_of_page(int site, std::uint32_t first) const;
   protocol::Outbox& to(NodeId upper) {
     if (answers_.to() != upper) answers_.readdress(upper);
     return answers_;

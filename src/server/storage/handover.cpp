@@ -40,11 +40,8 @@ std::vector<NodeId> Handover::servers_for(const HeldBlock& block) const {
   std::ranges::copy_if(peers_.contacts(), std::back_inserter(servers), [&](NodeId server) {
     return peers_.is_reachable(server) && peers_.is_in_service(server);
   });
-  const int group = std::max(context_.group_of(block.attempt.site), 0);
-  const NodeId first = block.partner ? block.partner : context_.self;
   std::ranges::sort(servers, {}, [&](NodeId server) {
-    return std::tuple(server != block.partner, !context_.settings.span_offices(server, first),
-                      sites_.placement().spare_rank(block.attempt.site, server, group));
+    return std::pair(server != block.partner, sites_.placement().spare_rank(block.attempt.site, server));
   });
   return servers;
 }
@@ -99,7 +96,7 @@ void Handover::on_answer(NodeId from, const protocol::Answer& answer) {
   if (answer.round != round_ || found == progress_.end()) return;
   auto& holders = found->second.holders;
   if (holders.size() < holders.capacity() && is_apart_from_holders(found->second, from)) {
-    const protocol::PresentBoots& known = context_.present_boots;
+    const protocol::Incarnations& known = context_.incarnations;
     holders.push_back(
         {from, peers_.epoch(from), protocol::boot_tag(known.boot_of(from), known.life_of(from))});
   }

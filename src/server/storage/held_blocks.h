@@ -15,10 +15,9 @@ class HeldBlocks {
   HeldBlocks(const protocol::Settings& settings, Arena& arena)
       : arena_(arena), log_(arena), places_per_site_(settings.users_per_site()), sites_(settings.sites) {}
   ~HeldBlocks() {
-    for (Shelves& site : sites_) {
-      site.for_each([this](BlocksOfPlace& place) {
+    for (ArenaArray<BlocksOfPlace>& places : sites_) {
+      for (BlocksOfPlace& place : places)
         place.clear_and_dispose([this](HeldBlock* block) { destroy(*block); });
-      });
     }
   }
 
@@ -54,7 +53,7 @@ class HeldBlocks {
   /// Hints that the place will soon be looked at.
   void warm(UserId user) const { __builtin_prefetch(place_of(user)); }
   /// Whether it has ever had a block of the site.
-  bool has_served(int site) const { return !sites_[site].first.empty() || !sites_[site].later.empty(); }
+  bool has_served(int site) const { return !sites_[site].empty(); }
   std::size_t size() const { return size_; }
 
   /// The block must be absent, and of one of the pool's sites. Null if the arena is full.
@@ -90,13 +89,13 @@ class HeldBlocks {
 
   template <typename Visit>
   void for_each(Visit&& visit) const {
-    for (const Shelves& site : sites_) {
-      site.for_each([&](const BlocksOfPlace& place) { std::ranges::for_each(place, visit); });
+    for (const ArenaArray<BlocksOfPlace>& places : sites_) {
+      for (const BlocksOfPlace& place : places) std::ranges::for_each(place, visit);
     }
   }
   template <typename Visit>
   void for_each_of(int site, Visit&& visit) {
-    sites_[site].for_each([&](BlocksOfPlace& place) { std::ranges::for_each(place, visit); });
+    for (BlocksOfPlace& place : sites_[site]) std::ranges::for_each(place, visit);
   }
 
  private:
@@ -124,54 +123,21 @@ class HeldBlocks {
     log_.release(record, bytes);
   }
 
-  /// A site's places, in arrays as long as its first ones, so that none moves when the site grows.
-  struct Shelves {
-    ArenaArray<BlocksOfPlace> first;
-    std::vector<ArenaArray<BlocksOfPlace>> later;
-
-    template <typename Visit>
-    void for_each(Visit visit) const {
-      for (BlocksOfPlace& place : first) visit(place);
-      for (const ArenaArray<BlocksOfPlace>& shelf : later) {
-        for (BlocksOfPlace& place : shelf) visit(place);
-      }
-    }
-  };
-  struct Address {
-    UserId site;
-    UserId shelf;
-    UserId index;
-  };
-
-  Address address_of(UserId user) const {
-    if (user < protocol::kLaterUsers) return {user / places_per_site_, 0, user % places_per_site_};
-    const UserId place = user % protocol::kUsersOfASite;
-    // No later user has a first place.
-    const UserId site =
-        place < places_per_site_ ? UINT32_MAX : (user - protocol::kLaterUsers) / protocol::kUsersOfASite;
-    return {site, place / places_per_site_, place % places_per_site_};
-  }
-
   BlocksOfPlace* make_place(UserId user) {
-    const auto [site, shelf, index] = address_of(user);
-    Shelves& its = sites_[site];
-    if (shelf > its.later.size()) its.later.resize(shelf);
-    ArenaArray<BlocksOfPlace>& places = shelf == 0 ? its.first : its.later[shelf - 1];
+    ArenaArray<BlocksOfPlace>& places = sites_[user / places_per_site_];
     if (places.empty()) places = {arena_, places_per_site_};
-    return places.empty() ? nullptr : &places[index];
+    return places.empty() ? nullptr : &places[user % places_per_site_];
   }
 
   BlocksOfPlace* place_of(UserId user) const {
-    const auto [site, shelf, index] = address_of(user);
-    if (site >= sites_.size() || shelf > sites_[site].later.size()) return nullptr;
-    const ArenaArray<BlocksOfPlace>& places = shelf == 0 ? sites_[site].first : sites_[site].later[shelf - 1];
-    return places.empty() ? nullptr : &places[index];
+    const UserId site = user / places_per_site_;
+    return site < sites_.size() && !sites_[site].empty() ? &sites_[site][user % places_per_site_] : nullptr;
   }
 
   Arena& arena_;
   BlockLog log_;
   UserId places_per_site_;
-  std::vector<Shelves> sites_;
+  std::vector<ArenaArray<BlocksOfPlace>> sites_;
   std::size_t size_ = 0;
 };
 

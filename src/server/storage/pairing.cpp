@@ -11,10 +11,6 @@ constexpr Nanos kShortestRepairWait = millis(2);
 constexpr Nanos kLongestRepairWait = millis(32);
 // A copy and its receipt may each wait a heartbeat for company.
 constexpr int kReceiptHeartbeats = 4;
-// Most blocks have been freed by then.
-constexpr Nanos kSpreadAfter = millis(10);
-constexpr Nanos kSpreadEvery = millis(1);
-constexpr int kSpreadAtOnce = 32;
 
 }  // namespace
 
@@ -131,29 +127,8 @@ void Pairing::repair(bool has_spare_time) {
   }
 }
 
-void Pairing::spread() {
-  spread_due_ = context_.now + kSpreadEvery;
-  const auto is_far = [&](NodeId server) { return context_.settings.span_offices(context_.self, server); };
-  const auto takes_them = [&](NodeId server) {
-    return is_far(server) && peers_.can_hold(server) && peers_.is_in_service(server);
-  };
-  if (!wanted_.empty() || !repairing_.empty() || std::ranges::none_of(peers_.contacts(), takes_them)) return;
-  int left = kSpreadAtOnce;
-  for (const NodeId partner : peers_.contacts()) {
-    // One of the two holders is enough.
-    if (partner < context_.self || is_far(partner)) continue;
-    for (Queue& blocks = partners_[peers_.place(partner)].paired;
-         left > 0 && !blocks.empty() && blocks.front().copy_time + kSpreadAfter < context_.now; --left) {
-      HeldBlock& block = blocks.front();
-      detach(block);
-      wanted_.push_back(block);
-    }
-  }
-}
-
 Nanos Pairing::on_time(bool has_spare_time) {
   const Nanos now = context_.now;
-  if (now >= spread_due_) spread();
   while (!sent_.empty() && receipt_due(sent_.front()) <= now) {
     const NodeId late = sent_.front().partner;
     send_copy(sent_.front(), {}, late);

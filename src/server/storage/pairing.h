@@ -53,8 +53,6 @@ class Pairing {
 
   Nanos receipt_due(const HeldBlock& block) const;
   void repair(bool has_spare_time);
-  /// Leaves to repair some old blocks whose copies share an office, if another office answers.
-  void spread();
 
   protocol::Context& context_;
   Peers& peers_;
@@ -67,7 +65,6 @@ class Pairing {
   Allowance repair_allowance_;
   Nanos repair_wait_;
   Nanos repair_due_ = kLongAgo;
-  Nanos spread_due_ = kLongAgo;
 };
 
 }  // namespace ranpool::server

@@ -1,7 +1,5 @@
 #include "server/storage/recovery.h"
 
-#include "protocol/readers.h"
-
 namespace ranpool::server {
 namespace {
 
@@ -17,12 +15,6 @@ constexpr std::size_t kMostRunning = 8;
 constexpr Nanos kGiveUp = millis(50);
 // Behind everything that has a real deadline. Admission has left the time for it.
 constexpr Nanos kDeadline = millis(1000);
-// More than the likely combinations of 16 transmissions. All the rest may take hours, so from here on the
-// site is told that the record does not decode. It then pages and asks other servers, while this one tries
-// on.
-constexpr std::uint64_t kLikelyTries = 1024;
-// Such a search ends once its site has stopped asking. That asks one server a second at least.
-constexpr Nanos kUnaskedPerServer = millis(2000);
 
 }  // namespace
 
@@ -41,21 +33,29 @@ bool Recovery::on_site_datagram(const node::Datagram& datagram) {
   Site* site = sites_.find(datagram.envelope.from.index());
   if (site == nullptr) return false;
   const auto is_its = [&](const CopyId& id) {
-    return context_.settings.site_of_user(id.user) == site->index &&
-           context_.settings.shard_of_user(id.user) == context_.shard;
+    return context_.settings.site_of_user(id.user) == site->index;
   };
-  return read_messages(
-      datagram.messages,
-      [&](const Recall& recall) {
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    if (type == Recall::kType) {
+      return for_each_entry<Recall>(payload, [&](const Recall& recall) {
         if (is_its(recall.block)) on_recall(*site, recall);
         return is_its(recall.block);
-      },
-      [&](const Secure& secure) {
+      });
+    }
+    if (type == Secure::kType) {
+      return for_each_entry<Secure>(payload, [&](const Secure& secure) {
         if (is_its(secure.block)) on_secure(*site, secure);
         return is_its(secure.block);
-      },
-      [&](const RecordBytes& asked) { site->record_bytes = asked.bytes; },
-      [&](const RecordPart& part, Bytes bytes) { return is_its(part.block) && on_part(*site, part, bytes); });
+      });
+    }
+    if (type == RecordBytes::kType)
+      return for_each_entry<RecordBytes>(payload,
+                                         [&](const RecordBytes& asked) { site->record_bytes = asked.bytes; });
+    return type == RecordPart::kType &&
+           for_each_entry<RecordPart>(payload, [&](const auto& part, Bytes bytes) {
+             return is_its(part.block) && on_part(*site, part, bytes);
+           });
+  });
 }
 
 bool Recovery::tell_if_held(Site& site, const CopyId& id) {
@@ -74,13 +74,8 @@ void Recovery::on_secure(Site& site, const Secure& secure) {
 void Recovery::on_recall(Site& site, const Recall& recall) {
   if (HeldBlock* held = store_.find(recall.block)) return relayer_.hurry(*held);
   // Parts that have come are kept, so that a large record gets through a lossy link.
-  Wanted* known = wanted_.find(recall.block);
-  if (known == nullptr || known->parts_missing > 0) {
-    sites_.to(site).add(Pull{recall.block, recall.failures});
-    return;
-  }
-  known->heard = context_.now;
-  if (known->tries >= kLikelyTries) sites_.to(site).add(Undecodable{recall.block, recall.failures});
+  const Wanted* known = wanted_.find(recall.block);
+  if (known == nullptr || known->parts_missing > 0) sites_.to(site).add(Pull{recall.block, recall.failures});
 }
 
 // No site takes more than it leaves for the others, and each may have one record.
@@ -170,14 +165,11 @@ void Recovery::submit(Arena::Ptr<RedecodeJob> job) {
 bool Recovery::on_job_done(node::Job& done) {
   if (std::erase(running_, &done) == 0) return false;
   Arena::Ptr<RedecodeJob> job = jobs_.take_back<RedecodeJob>(done);
-  Wanted& wanted = *wanted_.find(job->id);
-  const bool is_wanted = ++wanted.tries < kLikelyTries ||
-                         context_.now < wanted.heard + context_.settings.servers * kUnaskedPerServer;
-  if (!job->passed && is_wanted && job->next_combination()) {
+  if (!job->passed && job->next_combination()) {
     submit(std::move(job));
     return true;
   }
-  conclude(wanted, job.get());
+  conclude(*wanted_.find(job->id), job.get());
   start_jobs();
   return true;
 }

@@ -29,7 +29,6 @@ class Recovery {
     ArenaArray<bool> arrived;
     std::size_t parts_missing = 0;
     std::uint8_t failures = 0;
-    std::uint64_t tries = 0;
     Nanos heard = 0;
     protocol::ListHook hook;
   };

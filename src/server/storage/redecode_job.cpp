@@ -4,13 +4,6 @@
 #include "protocol/pusch_wire.h"
 
 namespace ranpool::server {
-namespace {
-
-// Sixteen transmissions have 65,535 combinations, of which a server hardly ever used one with many gaps.
-constexpr auto kSweeps = std::to_array<RedecodeJob::Sweep>(
-    {{0, false}, {0, true}, {1, false}, {3, false}, {phy::kMaxCombined, false}, {phy::kMaxCombined, true}});
-
-}  // namespace
 
 bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_block, Buffer of_record) {
   const protocol::Settings& settings = context.settings;
@@ -35,22 +28,16 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
     Bytes samples;
     if (kept.width < 2 || kept.width > 16 || !reader.get_bytes(phy::sample_bytes(pusch, kept.width), samples))
       return false;
-    // A radio may hand over the samples of two repetitions out of turn.
-    const auto slot_of = [](const phy::Reception& one) { return one.pusch.slot; };
-    attempts.insert(std::ranges::upper_bound(attempts, pusch.slot, {}, slot_of),
-                    {pusch, kept.width, samples.data()});
-    transmissions |= 1U << pusch.transmission;
+    attempts.push_back({pusch, kept.width, samples.data()});
     if (nr::find_retransmission_fault(attempts[0].pusch.pdu, pusch.pdu)) return false;
   }
   if (attempts.empty()) return false;
-  sweeps = transmissions >> phy::kMaxTransmissions != 0 ? std::span(kSweeps).last(kSweeps.size())
-                                                        : std::span(kSweeps).last(2);
   const phy::Pusch& first = attempts[0].pusch;
   progress = context.arena.buffer(phy::progress_bytes(first) + protocol::kBlockCheckBytes);
   std::size_t most_scratch = 0;
   for (const phy::Reception& attempt : attempts)
     most_scratch = std::max(most_scratch, phy::patient_scratch_bytes(settings.phy, attempt.pusch));
-  scratch = context.arena.buffer(std::popcount(transmissions) * most_scratch);
+  scratch = context.arena.buffer(phy::kMaxTransmissions * most_scratch);
   if (!progress || !scratch) return false;
   // A modelled decoder writes no CRC.
   std::ranges::fill(progress.bytes(), 0);
@@ -67,22 +54,15 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
 // A server combines at most one attempt of each transmission, in order.
 bool RedecodeJob::next_combination() {
   if (combination.empty() || ends_sweep()) {
-    if (!combination.empty() && !sweeps.empty()) sweeps = sweeps.subspan(1);
-    if (sweeps.empty()) return false;
-    decoding.is_patient = sweeps.front().is_patient;
+    if (sweeps_left-- == 0) return false;
+    decoding.is_patient = sweeps_left == 0;
     combination = {attempts.size()};
   }
   const auto transmission = [&](std::size_t index) { return attempts[index].pusch.transmission; };
-  // The gaps that the combination would have with that attempt as its oldest.
-  const auto gaps_down_to = [&](std::size_t index) {
-    const unsigned between = (2U << transmission(combination.front())) - (1U << transmission(index));
-    return std::popcount(transmissions & between) - 1 - std::ssize(combination);
-  };
   std::size_t index = combination.back();
   combination.pop_back();
   while (index-- > 0) {
-    if (combination.empty() || (transmission(index) < transmission(combination.back()) &&
-                                gaps_down_to(index) <= sweeps.front().most_gaps))
+    if (combination.empty() || transmission(index) < transmission(combination.back()))
       combination.push_back(index);
   }
   decoding.reception_count = static_cast<int>(combination.size());

@@ -36,15 +36,9 @@ struct RedecodeJob final : node::Job {
   Buffer progress;
   Buffer scratch;
   /// Indices of attempts, latest first.
-  boost::container::static_vector<std::size_t, phy::kMaxCombined> combination;
-  /// One pass over the combinations.
-  struct Sweep {
-    int most_gaps;    ///< transmissions of the record that a combination may leave out between its ends
-    bool is_patient;  ///< in case the first decoding was allowed more iterations than today
-  };
-  /// The present one and those to come.
-  std::span<const Sweep> sweeps;
-  unsigned transmissions = 0;  ///< a bit for each that the record has
+  boost::container::static_vector<std::size_t, phy::kMaxTransmissions> combination;
+  /// The second has the most iterations, in case the first decoding was allowed more than today.
+  int sweeps_left = 2;
   Readings readings;
   bool passed = false;
 };

@@ -37,13 +37,10 @@ void Relayer::grow() {
   tenures_.grow(context_.settings);
   while (std::ssize(uppers_) < context_.settings.uppers)
     uppers_.emplace_back(context_, static_cast<int>(uppers_.size()));
-  awake_.reserve(uppers_.size());
 }
 
-Relayer::Upper& Relayer::wake(int upper) {
-  Upper& its = uppers_[upper];
-  if (!std::exchange(its.is_awake, true)) awake_.push_back(&its);
-  return its;
+Relayer::Upper& Relayer::upper_of(const HeldBlock& block) {
+  return uppers_[tenures_.of(block.attempt.site).upper];
 }
 
 void Relayer::move(HeldBlock& block, Queue& queue, Nanos wait) const {
@@ -88,7 +85,7 @@ void Relayer::on_hello(NodeId from, const protocol::Hello& hello) {
 }
 
 void Relayer::on_pulse(NodeId from, const protocol::Pulse& pulse) {
-  Upper& asker = wake(from.index());
+  Upper& asker = uppers_[from.index()];
   asker.pulsed = context_.now;
   asker.servers = pulse.servers;
   const auto outdoes_it = [&](const Upper& any) {
@@ -114,7 +111,7 @@ void Relayer::keep_in_touch(int site) {
   Upper& upper = uppers_[tenures_.of(site).upper];
   if (context_.now < std::max(upper.in_doubt_from(), upper.asked + kUpperSilence / 2)) return;
   upper.asked = context_.now;
-  wake(tenures_.of(site).upper).outbox.add(protocol::Hello{false});
+  upper.outbox.add(protocol::Hello{false});
 }
 
 bool Relayer::misses_upper_of(int site) const {
@@ -189,37 +186,19 @@ void Relayer::try_one(Upper& upper) {
   }
 }
 
-// One shard speaks for the host to each upper node.
-void Relayer::greet() {
-  for (int index = context_.shard; index < std::ssize(uppers_); index += context_.settings.shards) {
-    Upper& upper = uppers_[index];
-    if (context_.now < upper.greeted + upper.greet_gap) continue;
-    wake(index).outbox.add(protocol::Hello{true});
-    upper.greeted = context_.now;
-    upper.told_handed_on = kLongAgo;
-    upper.greet_gap = std::min(2 * upper.greet_gap, kGreetEvery);
-  }
-}
-
 // A release is of no use before the site's mark, which is up to a slot and two fibre trips behind.
-void Relayer::speak(bool has_spare_time, bool greets) {
+template <typename Speak>
+void Relayer::for_each_upper(bool has_spare_time, Speak speak) {
   if (const Slot slot = slot_at(context_.now); std::exchange(sent_in_, slot) == slot) return;
   allowance_.refill(context_.now, has_spare_time);
-  if (greets) greet();
   ++first_upper_;
-  const std::size_t count = awake_.size();
-  for (std::size_t index = 0; index < count; ++index) {
-    Upper& upper = *awake_[(first_upper_ + index) % count];
+  for (std::size_t index = 0; index < uppers_.size(); ++index) {
+    Upper& upper = uppers_[(first_upper_ + index) % uppers_.size()];
     expire(upper);
     upper.pace.refill(context_.now);
-    speak_of_blocks(upper);
+    speak(upper);
     flush(upper);
   }
-  std::erase_if(awake_, [](Upper* upper) {
-    upper->is_awake = !upper->outbox.empty() || !upper->wanted.empty() || !upper->forgotten.empty() ||
-                      !upper->in_flight.empty() || !upper->recent.empty() || !upper->old.empty();
-    return !upper->is_awake;
-  });
 }
 
 void Relayer::speak_of_blocks(Upper& upper) {
@@ -239,8 +218,7 @@ void Relayer::tell_handed_on() {
     handed_on_ = {known.members().of(context_.self).called,
                   static_cast<std::uint16_t>(heirs_.size() * wire_size<node::Heir>())};
   }
-  for (int index = context_.shard; index < std::ssize(uppers_); index += context_.settings.shards) {
-    Upper& upper = uppers_[index];
+  for (Upper& upper : uppers_) {
     if (context_.now < upper.told_handed_on + kGreetEvery) continue;
     upper.told_handed_on = context_.now;
     // If it is called back, it takes that back at once.
@@ -251,11 +229,21 @@ void Relayer::tell_handed_on() {
   }
 }
 
-void Relayer::relay_remaining(bool has_host_left) { speak(true, !has_host_left); }
+void Relayer::relay_remaining() {
+  for_each_upper(true, [&](Upper& upper) { speak_of_blocks(upper); });
+}
 
 void Relayer::on_time(bool has_spare_time) {
   handed_on_.reset();
-  speak(has_spare_time, true);
+  for_each_upper(has_spare_time, [&](Upper& upper) {
+    if (context_.now >= upper.greeted + upper.greet_gap) {
+      upper.outbox.add(protocol::Hello{true});
+      upper.greeted = context_.now;
+      upper.told_handed_on = kLongAgo;
+      upper.greet_gap = std::min(2 * upper.greet_gap, kGreetEvery);
+    }
+    speak_of_blocks(upper);
+  });
 }
 
 }  // namespace ranpool::server

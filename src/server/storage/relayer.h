@@ -34,7 +34,7 @@ class Relayer {
 
   Tenures& tenures() { return tenures_; }
   /// Tells an upper node who has the site.
-  void correct(NodeId upper, int site) { wake(upper.index()).outbox.add(tenures_.of(site)); }
+  void correct(NodeId upper, int site) { uppers_[upper.index()].outbox.add(tenures_.of(site)); }
 
   /// It moves with each datagram from that upper node.
   Nanos heard(int upper) const { return uppers_[upper].heard; }
@@ -44,9 +44,8 @@ class Relayer {
   void keep_in_touch(int site);
   /// Whether it has had time to answer.
   bool misses_upper_of(int site) const;
-  /// In place of `on_time`, for a shard that has left: it speaks only of the blocks that it holds, and greets
-  /// for as long as another shard has not.
-  void relay_remaining(bool has_host_left);
+  /// In place of `on_time`, for a server that has left: it speaks only of the blocks that it holds.
+  void relay_remaining();
   /// At once, since it may be stopped at any time, and then as often as it would greet.
   void tell_handed_on();
   /// Call it in every slot. Only the first call sends.
@@ -71,8 +70,7 @@ class Relayer {
     Nanos greet_gap = kSlotTime;
     Nanos asked = kLongAgo;
     Nanos unheard_since = kNever;  ///< by the upper node's word
-    bool is_awake = false;
-    std::size_t packed = 0;  ///< the bytes of repeats in the outbox
+    std::size_t packed = 0;        ///< the bytes of repeats in the outbox
     Queue wanted;
     Queue forgotten;  ///< the upper node lacks these, or has restarted since they were sent
     Queue in_flight;  ///< waiting for their receipts, in order of `relay_due`
@@ -80,9 +78,7 @@ class Relayer {
     Queue old;        ///< the same, and most likely with the upper node
   };
 
-  /// Whatever gives an upper node's queues or outbox something goes through these.
-  Upper& wake(int upper);
-  Upper& upper_of(const HeldBlock& block) { return wake(tenures_.of(block.attempt.site).upper); }
+  Upper& upper_of(const HeldBlock& block);
   bool is_silent(const Upper& upper) const;
   void write(const HeldBlock& block, Bytes bytes);
   void move(HeldBlock& block, Queue& queue, Nanos wait) const;
@@ -94,16 +90,15 @@ class Relayer {
   void try_one(Upper& upper);
   void speak_of_blocks(Upper& upper);
   static void flush(Upper& upper);
-  void greet();
   /// At most once a slot.
-  void speak(bool has_spare_time, bool greets);
+  template <typename Speak>
+  void for_each_upper(bool has_spare_time, Speak speak);
 
   protocol::Context& context_;
   std::optional<protocol::HandedOn> handed_on_;
   std::set<node::Heir> heirs_;
   Tenures tenures_{context_.settings};
   std::deque<Upper> uppers_;
-  std::vector<Upper*> awake_;  ///< those that this shard has something for
   Allowance allowance_;
   std::size_t first_upper_ = 0;
   Slot sent_in_ = slot_at(kLongAgo);

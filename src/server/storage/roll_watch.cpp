@@ -6,8 +6,6 @@ namespace ranpool::server {
 namespace {
 
 constexpr Slot kAskUpperEvery = slot_at(millis(2));
-// No roll has a new boot sooner: the site's ledger must be saved, and the site must echo it.
-constexpr Slot kToBeRolled = slot_at(millis(12));
 // Each site costs a datagram of its own.
 constexpr Slot kAskSiteEvery = slot_at(millis(12));
 // With no upper node, no roll can change. If the site is silent as well, it does not run.
@@ -28,14 +26,12 @@ RollWatch::RollWatch(protocol::Context& context, Relayer& relayer)
 }
 
 void RollWatch::begin(std::uint32_t boot, Stage stage) {
-  first_question_ = boot != question_.boot && stage == Stage::kServing ? kToBeRolled : 0;
   stage_ = stage;
   question_ = {0, boot, question_.round + 1, stage == Stage::kLeft};
   ticks_ = 0;
   open_.clear();
   for (int site = 0; site < context_.settings.sites; ++site) {
-    // The roll is the whole site's, so its first group asks for all.
-    if (context_.group_of(site) != 0) continue;
+    if (context_.settings.shard_of_site(site) != context_.shard) continue;
     // It has been asked since the drain began.
     const bool is_gone = context_.now > relayer_.heard(upper_of(site).index()) + kUpperGone;
     open_.push_back({site, question_.is_leaving && is_gone ? 0 : kAbsentAfter});
@@ -56,20 +52,16 @@ void RollWatch::tick(Stage stage) {
   for (const Open& its : open_) {
     const bool is_awaited = ticks_ < its.awaited_until;
     const NodeId upper = upper_of(its.site);
-    if (ticks_ >= first_question_ &&
-        (ticks_ + upper.index()) % (is_awaited ? kAskUpperEvery : kAskAbsentEvery) == 0)
-      due_.emplace_back(upper.index(), its.site);
+    if ((ticks_ + upper.index()) % (is_awaited ? kAskUpperEvery : kAskAbsentEvery) == 0)
+      ask(to_upper_, upper, its.site);
     // A site cannot drop a server by itself. That it sends no more plans is all that it can say of a drain.
-    if (stage != Stage::kServing || ticks_ < std::max(its.denied_at, first_question_) + kAskSiteEvery ||
+    if (stage != Stage::kServing || ticks_ < its.denied_at + kAskSiteEvery ||
         (ticks_ + its.site) % (is_awaited ? kAskSiteEvery : kAskAbsentEvery) != 0)
       continue;
     if (!members) members = context_.host.known_map().members();
     // A spare may have no address.
     if (!members->of(NodeId::site(its.site)).is_out) ask(to_site_, NodeId::site(its.site), its.site);
   }
-  std::ranges::sort(due_);
-  for (const auto& [upper, site] : due_) ask(to_upper_, NodeId::upper(upper), site);
-  due_.clear();
   to_upper_.flush();
   to_site_.flush();
   ++ticks_;

@@ -44,10 +44,8 @@ class RollWatch {
   protocol::Outbox to_site_;
   protocol::RollQuestion question_;
   Stage stage_ = Stage::kServing;
-  std::vector<std::pair<int, int>> due_;  ///< this tick's questions: upper node and site
-  std::vector<Open> open_;                ///< in the order of the sites
-  Slot first_question_ = 0;               ///< as `ticks_`
-  Slot ticks_ = 0;                        ///< of this round
+  std::vector<Open> open_;  ///< in the order of the sites
+  Slot ticks_ = 0;          ///< of this round
 };
 
 }  // namespace ranpool::server

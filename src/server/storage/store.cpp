@@ -247,15 +247,15 @@ bool Store::on_confirms(Boot upper, Bytes payload) {
     if (const HeldBlock* block = blocks_.find(confirm.block)) prefetch_to_write(block, sizeof *block);
   });
   return for_each([&](const protocol::Confirm& confirm) {
-    if (HeldBlock* block = blocks_.find(confirm.block)) forget(*block, upper, confirm);
+    if (HeldBlock* block = blocks_.find(confirm.block)) forget(*block, upper, confirm.call);
   });
 }
 
-void Store::forget(HeldBlock& block, Boot upper, const protocol::Confirm& confirm) {
+void Store::forget(HeldBlock& block, Boot upper, std::uint64_t call) {
   pairing_.detach(block);
   quota_.refund(block);
   spool_.forget(block);
-  blocks_.erase(block, protocol::boot_in_tenure(upper, confirm.tenure_number), confirm.call);
+  blocks_.erase(block, protocol::reader_of(upper, relayer_.tenures().of(block.attempt.site).term), call);
 }
 
 bool Store::on_tenure(NodeId from, const protocol::Tenure& tenure) {

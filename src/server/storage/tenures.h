@@ -27,7 +27,7 @@ class Tenures {
   }
   void follow(const protocol::Tenure& tenure) {
     Site& its = sites_[tenure.site];
-    if (tenure.number != its.present.number) its.last_upper = its.present.upper;
+    if (tenure.term != its.present.term) its.last_upper = its.present.upper;
     its.present = tenure;
   }
 

@@ -34,7 +34,7 @@ void Hedges::hedge(Slot number) {
   const protocol::Context& context = parts_.context;
   const AdmissionPolicy& policy = parts_.admission.policy();
   const auto left = static_cast<double>(slot_start(number) + context.timing.last_result - context.now);
-  const auto in_time = static_cast<Nanos>(context.cores * left / 2 / policy.scale());
+  const auto in_time = static_cast<Nanos>(context.settings.cores_per_server * left / 2 / policy.scale());
   Nanos room = std::min(in_time, policy.slack());
   slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room, kCheapBlock); });
   if (policy.has_spare_time()) slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room); });

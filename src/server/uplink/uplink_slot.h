@@ -60,7 +60,6 @@ struct UplinkSlot {
   /// Its plan lay unread for too long to be answered. Its samples are taken only as soft state.
   bool is_only_kept = false;
   std::uint16_t waiting = 0;  ///< as in its PlanHeader
-  std::uint32_t link_ahead = 0;
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
   SlotAdmission admission;

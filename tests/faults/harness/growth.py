@@ -80,15 +80,6 @@ def expect_carrier(pool: Pool, site: Node, carrier: int) -> None:
     pool.expect(f"carrier {carrier} has uplink and downlink", is_served)
 
 
-def expect_each_place(pool: Pool, site: Node, places: int) -> None:
-    """That so many have an ACK from now on."""
-    since = now()
-    pool.expect(
-        f"{places} places have ACKs",
-        lambda: len({ack.place for ack in site.records("pass", since=since)}) == places,
-    )
-
-
 def expect_all_served(pool: Pool) -> None:
     for index, site in enumerate(pool.sites):
         expect_carrier(pool, site, index)

@@ -44,8 +44,8 @@ inline std::vector<std::uint8_t> payload_of(std::uint64_t salt, int prbs, int mc
 /// A downlink slot's one block follows from its carrier and slot, so the site knows what it should air. Its
 /// `seq` is also its payload's salt.
 inline fapi::PuschPdu downlink_of(const Network& network, CarrierId carrier, Slot slot) {
-  // The site may not know yet that the carrier has gained users.
-  return {.ue = network.numbering().users_of(carrier).at(slot % network.users_per_carrier),
+  const int users = network.users_per_carrier;
+  return {.ue = static_cast<UserId>(carrier * users + slot % users),
           .seq = static_cast<Seq>(slot),
           .rb_size = kDownlinkPrbs,
           .mcs_index = kDownlinkMcs};

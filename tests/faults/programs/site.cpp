@@ -34,14 +34,13 @@ class Mac final : public fapi::Site {
   Mac(Program& program, const Network& network)
       : program_(program),
         network_(network),
-        site_(program.whole("index")),
-        places_(network.numbering().places(site_)),
+        first_carrier_(program.whole("index") * network.carriers_per_site),
         dice_(std::random_device()()) {
     // In the host's memory, so the UEs outlive a crash and go in a reboot.
     const std::string& path = program.text("ues");
     if (program.whole("keeps_ues") == 0) std::filesystem::remove(path);
     has_kept_ues_ = std::filesystem::exists(path);
-    const std::size_t places = places_.size();
+    const std::size_t places = network.carriers_per_site * network.users_per_carrier;
     const int file = checked(open(path.c_str(), O_RDWR | O_CREAT, 0644), path);
     checked(ftruncate(file, places * sizeof(Ue)), path);
     void* memory = mmap(nullptr, places * sizeof(Ue), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
@@ -63,26 +62,22 @@ class Mac final : public fapi::Site {
   }
 
   bool will_resend(UserId place, Seq seq) const override {
-    const Block& block = ues_[places_.of(place)][seq % Ue().size()];
+    const Block& block = ues_[place % ues_.size()][seq % Ue().size()];
     // One that is wider than its carrier has become will never fit.
     return block.is_open && block.seq == seq &&
-           block.prbs <= network_.carrier(network_.numbering().carrier_of(place)).prbs;
+           block.prbs <= network_.carrier_prbs[place / network_.users_per_carrier];
   }
 
   std::span<const PuschPdu> ul_tti_request(Slot slot, fapi::Ues& ues) override {
     program_.read_knobs();
     plan_.clear();
-    const protocol::Numbering numbers = network_.numbering();
-    for (int cell = 0; cell < numbers.cells(site_); ++cell) {
-      const CarrierId carrier = numbers.carrier(site_, cell);
-      const std::vector<UserId> users = numbers.users_of(carrier);
-      if (network_.carrier(carrier).prbs > 0 && !network_.carries(carrier, Direction::kUplink, slot))
-        continue;
+    const int users = network_.users_per_carrier;
+    for (int carrier = first_carrier_; carrier < first_carrier_ + network_.carriers_per_site; ++carrier) {
       int prb = 0;
-      for (std::size_t turn = 0; turn < users.size(); ++turn) {
-        const UserId place = users[(turn + slot) % users.size()];
+      for (int turn = 0; turn < users; ++turn) {
+        const auto place = static_cast<UserId>(carrier * users + (turn + slot) % users);
         if (chance("leave") && ues.may_start(place) && leaves(place, ues)) continue;
-        Block* block = next_block(place, ues, network_.carrier(carrier).prbs - prb);
+        Block* block = next_block(place, ues, network_.carrier_prbs[carrier] - prb);
         if (block == nullptr) continue;
         block->is_on_air = true;
         const auto round = static_cast<std::uint8_t>(block->failures % kRedundancyVersions.size());
@@ -132,7 +127,8 @@ class Mac final : public fapi::Site {
   }
 
   bool transmit(CarrierId carrier, Slot slot, std::span<const fapi::PdschPdu> pdus) override {
-    const bool is_right = network_.numbering().site_of_carrier(carrier) == site_ && pdus.size() == 1 &&
+    const int own = static_cast<int>(carrier) - first_carrier_;
+    const bool is_right = own >= 0 && own < network_.carriers_per_site && pdus.size() == 1 &&
                           is_downlink_of(carrier, slot, pdus[0]);
     const bool is_late = is_over_for_radio(slot);
     program_.note_or_fail(is_late ? "too_late" : "air", carrier, 0, is_right ? 1 : 0, slot);
@@ -150,12 +146,12 @@ class Mac final : public fapi::Site {
     return slot_s > 0 &&
            now.count() >= program_.number("radio_epoch_s") + static_cast<double>(slot + 1) * slot_s;
   }
-  Ue& ue(UserId place) { return ues_[places_.of(place)]; }
+  Ue& ue(UserId place) { return ues_[place % ues_.size()]; }
   Block& block_of(const PuschPdu& pdu) { return ue(pdu.ue)[pdu.seq % Ue().size()]; }
   bool chance(const std::string& knob) { return std::bernoulli_distribution(program_.number(knob))(dice_); }
   /// The knob has a bit for each of the site's places, and repeats after 32.
   bool is_among(const std::string& knob, UserId place) const {
-    return (program_.whole(knob) >> (places_.of(place) % 32) & 1) != 0;
+    return (program_.whole(knob) >> (place % ues_.size() % 32) & 1) != 0;
   }
 
   bool leaves(UserId place, fapi::Ues& ues) {
@@ -223,8 +219,7 @@ class Mac final : public fapi::Site {
 
   Program& program_;
   const Network& network_;
-  int site_;
-  protocol::SitePlaces places_;
+  int first_carrier_;
   std::mt19937_64 dice_;
   bool has_kept_ues_ = false;
   std::span<Ue> ues_;

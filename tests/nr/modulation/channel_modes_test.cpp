@@ -13,11 +13,10 @@ float projection(const ChannelModes& modes, int combs, int prbs, int of, int on_
   const auto at = [&](int pilot) {
     return modes.at_subcarriers[of * modes.stride + modes.lead + 2 * combs * pilot];
   };
-  constexpr int kAtOnce = ChannelModes::kAtOnce;
   float sum = 0;
   for (int low = 0, high = pilots - 1; low <= high; ++low, --high)
     sum += (on_to % 2 == 0 ? at(low) + at(high) : at(low) - at(high)) *
-           modes.at_pilots[(on_to / kAtOnce * ((pilots + 1) / 2) + low) * kAtOnce + on_to % kAtOnce];
+           modes.at_pilots[low * ChannelModes::kMost + on_to];
   return sum;
 }
 

@@ -2,10 +2,10 @@
 #include <nlohmann/json.hpp>
 
 #include "nr/coding/decoder.h"
+#include "nr/modulation/constellation.h"
 #include "nr/modulation/mapper.h"
 #include "nr/modulation/pusch_receiver.h"
 #include "nr/modulation/scrambler.h"
-#include "support/constellation.h"
 #include "support/every_target.h"
 #include "support/plain_samples.h"
 #include "support/shake128.h"

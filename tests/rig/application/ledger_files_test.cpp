@@ -9,7 +9,7 @@
 #include "sim/watch.h"
 #include "support/fake_host.h"
 #include "upper/import.h"
-#include "upper/ledger/lines.h"
+#include "upper/lines.h"
 
 namespace ranpool::rig {
 namespace {

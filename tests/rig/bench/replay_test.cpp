@@ -1,4 +1,4 @@
-#include "sim/bench/replay.h"
+#include "rig/bench/replay.h"
 
 #include <gtest/gtest.h>
 

@@ -9,7 +9,7 @@
 
 #include "rig/application/application.h"
 #include "rig/cell/fakes.h"
-#include "site/kept_memory.h"
+#include "ru/kept_memory.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {
@@ -98,7 +98,7 @@ void expect_one_end_each(FakeSite& site, std::optional<std::uint64_t> blocks) {
     ASSERT_EQ(attempt.first_offer, fresh);
     ASSERT_LE(attempt.t, site.scenario.settings.deadline_of(attempt.slot));
   }
-  for (const site::PlannedBlock& block : site.planned) {
+  for (const ru::PlannedBlock& block : site.planned) {
     ASSERT_EQ(ends.at({block.pusch.user, block.pusch.slot}), block.seq);
   }
 }
@@ -195,11 +195,11 @@ TEST(Crash, AnEntryIsKeptIfAndOnlyIfTheDeliveryIsRecorded) {
 TEST(Crash, APlacesOriginAndTheRollAreNeverHalfWritten) {
   const protocol::Settings settings =
       parse_scenario("{sites: 1, carriers_per_site: 1, carrier: {users: 2}}").settings;
-  SurvivingMemory memory(site::KeptMemory::bytes(settings));
+  SurvivingMemory memory(ru::KeptMemory::bytes(settings));
   const MutableBytes head = memory.bytes().first(8192);
   const std::vector<std::uint8_t> old_roll = {1, 2};
   const std::vector<std::uint8_t> new_roll = {3, 4, 5};
-  site::KeptMemory kept(settings, memory.bytes());
+  ru::KeptMemory kept(settings, memory.bytes());
   kept.set_has_users();
   kept.set_origin(1, 0, 4, 11);
   kept.save_roll(old_roll);
@@ -211,7 +211,7 @@ TEST(Crash, APlacesOriginAndTheRollAreNeverHalfWritten) {
   ASSERT_GT(crashes.size(), 4);
   for (const Remains& remains : crashes) {
     restore(remains, head, history);
-    const site::KeptMemory next(settings, memory.bytes());
+    const ru::KeptMemory next(settings, memory.bytes());
     ASSERT_EQ(next.origin(1, 4), 11);
     ASSERT_TRUE(std::ranges::equal(next.roll(), old_roll) || std::ranges::equal(next.roll(), new_roll));
   }

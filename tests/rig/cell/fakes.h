@@ -10,6 +10,24 @@ namespace ranpool::rig {
 /// Keeps the events that the rig records, and counts each only once it is whole.
 class FakeRecorder final : public history::Recorder {
  public:
+  void record(const history::Attempt& event) override { add(attempts, event); }
+  void record(const history::Deliver& event) override { add(deliveries, event); }
+  void record(const history::Gap& event) override { add(gaps, event); }
+  void record(const history::Rewind& event) override { add(rewinds, event); }
+  void record(const history::Recovered& event) override { add(recovered, event); }
+  void record(const history::Noted& event) override { add(noted, event); }
+  void record(const history::Forgot& event) override { add(forgettings, event); }
+  void record(const history::Ending& event) override { add(endings, event); }
+  void record(const history::Submit& event) override { add(submits, event); }
+  void record(const history::Air& event) override { add(aired, event); }
+  void record(const history::Hold& /*event*/) override {}
+  void record(const history::Takeover& /*event*/) override {}
+  void record(const history::Combine& /*event*/) override {}
+  void record(const history::Acknowledge& /*event*/) override {}
+  void record(const history::Report& /*event*/) override {}
+  void record(const history::Served& /*event*/) override {}
+  void record(const history::Asked& /*event*/) override {}
+  void record(const history::Late& /*event*/) override {}
   std::uint64_t count() const override { return counted; }
 
   std::vector<history::Attempt> attempts;
@@ -25,17 +43,10 @@ class FakeRecorder final : public history::Recorder {
   std::atomic<std::uint64_t> counted = 0;
 
  private:
-  void take(AnyEvent any) override {
-    add(any, attempts, endings, deliveries, gaps, rewinds, recovered, noted, forgettings, submits, aired);
-  }
-  template <typename... Events>
-  void add(AnyEvent any, std::vector<Events>&... lists) {
-    const auto add_to = [&]<typename Event>(std::vector<Event>& list) {
-      if (!std::holds_alternative<const Event*>(any)) return;
-      list.push_back(*std::get<const Event*>(any));
-      ++counted;
-    };
-    (add_to(lists), ...);
+  template <typename Event>
+  void add(std::vector<Event>& events, const Event& event) {
+    events.push_back(event);
+    ++counted;
   }
 };
 
@@ -54,7 +65,7 @@ class SurvivingMemory {
 /// A site whose radio unit and pool are a function from an attempt to its end.
 class FakeSite {
  public:
-  using Verdict = std::function<history::End(const site::PlannedBlock&)>;
+  using Verdict = std::function<history::End(const ru::PlannedBlock&)>;
   /// Slots from a plan to its outcomes.
   static constexpr Slot kRoundTrip = 6;
 
@@ -71,10 +82,10 @@ class FakeSite {
   void run(Slot end) {
     for (; slot < end; ++slot) {
       for (; !open_.empty() && open_.front().pusch.slot + kRoundTrip <= slot; open_.pop_front()) {
-        const site::PlannedBlock& block = open_.front();
+        const ru::PlannedBlock& block = open_.front();
         cell->on_outcome(block, {verdict(block), slot_end(block.pusch.slot), kNever, NodeId()});
       }
-      for (const site::PlannedBlock& block : cell->plan(slot)) {
+      for (const ru::PlannedBlock& block : cell->plan(slot)) {
         open_.push_back(block);
         planned.push_back(block);
         ++planned_count;
@@ -91,18 +102,18 @@ class FakeSite {
   FakeRecorder history;
   node::Counters counters;
   std::optional<Cell> cell;
-  Verdict verdict = [](const site::PlannedBlock&) { return history::End::kAcked; };
+  Verdict verdict = [](const ru::PlannedBlock&) { return history::End::kAcked; };
   Slot slot = -3;
-  std::vector<site::PlannedBlock> planned;
+  std::vector<ru::PlannedBlock> planned;
   std::atomic<std::size_t> planned_count = 0;
 
  private:
   int site_;
-  std::deque<site::PlannedBlock> open_;
+  std::deque<ru::PlannedBlock> open_;
 };
 
 /// Half of the attempts pass, and the rest end in each of the other ways.
-inline history::End any_end(const site::PlannedBlock& block) {
+inline history::End any_end(const ru::PlannedBlock& block) {
   const std::uint64_t draw = mix(block.pusch.slot, block.pusch.user) % 6;
   return draw > 3 ? history::End::kAcked : static_cast<history::End>(draw);
 }

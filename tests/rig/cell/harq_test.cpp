@@ -21,7 +21,7 @@ void expect_valid_plans(const FakeSite& site) {
   std::set<std::pair<Slot, UserId>> senders;
   std::map<Slot, int> blocks;
   phy::Pusch last{.slot = -1};
-  for (const site::PlannedBlock& block : site.planned) {
+  for (const ru::PlannedBlock& block : site.planned) {
     const phy::Pusch& now = block.pusch;
     ASSERT_TRUE(senders.emplace(now.slot, now.user).second);
     ASSERT_LE(++blocks[now.slot], protocol::Settings::kMaxBlocksPerPlan);
@@ -39,14 +39,14 @@ TEST(Harq, PlansKeepWithinAShortCreditAndEachBlockThatItHeldBackCountsAsRefusedO
   constexpr fapi::Credit kCredit{.pdus = 6, .antenna_prbs = 200, .is_short = true};
   Cell& cell = site.cell.value();
   cell.on_credit(kCredit);
-  site.verdict = [](const site::PlannedBlock& block) {
+  site.verdict = [](const ru::PlannedBlock& block) {
     return block.seq % 4 + block.pusch.transmission == 0 ? End::kFailed : End::kAcked;
   };
   site.run(400);
   expect_valid_plans(site);
   std::map<Slot, fapi::Credit> used;
   std::map<CarrierId, int> by_carrier;
-  for (const site::PlannedBlock& block : site.planned) {
+  for (const ru::PlannedBlock& block : site.planned) {
     ASSERT_LE(++used[block.pusch.slot].pdus, kCredit.pdus);
     ASSERT_LE(used[block.pusch.slot].antenna_prbs += block.antenna_prbs(), kCredit.antenna_prbs);
     by_carrier[block.pusch.carrier] += block.antenna_prbs();
@@ -63,10 +63,10 @@ TEST(Harq, PlansKeepWithinAShortCreditAndEachBlockThatItHeldBackCountsAsRefusedO
 
 TEST(Harq, BlocksThatAreWiderThanTheCreditStillGoInTurn) {
   FakeSite site(busy({"duration_s=0.01"}));
-  site.verdict = [](const site::PlannedBlock& /*block*/) { return End::kRefused; };
+  site.verdict = [](const ru::PlannedBlock& /*block*/) { return End::kRefused; };
   site.run(30);
   site.cell.value().on_credit({.pdus = 1, .antenna_prbs = 4, .is_short = true});
-  site.verdict = [](const site::PlannedBlock& /*block*/) { return End::kAcked; };
+  site.verdict = [](const ru::PlannedBlock& /*block*/) { return End::kAcked; };
   site.run(2000);
   EXPECT_TRUE(site.drained());
 }
@@ -78,9 +78,8 @@ TEST(Harq, AUserLeavesBeforeItsCountRunsIntoTheNextGeneration) {
   window.mark = window.next = last_seq_of(0) - 3;
   site.restart();
   site.run(500);
-  EXPECT_THAT(site.planned,
-              testing::ElementsAre(testing::Field(&site::PlannedBlock::seq, last_seq_of(0) - 3),
-                                   testing::Field(&site::PlannedBlock::seq, last_seq_of(0) - 2)));
+  EXPECT_THAT(site.planned, testing::ElementsAre(testing::Field(&ru::PlannedBlock::seq, last_seq_of(0) - 3),
+                                                 testing::Field(&ru::PlannedBlock::seq, last_seq_of(0) - 2)));
   EXPECT_THAT(site.cell->departures(), testing::ElementsAre(0));
   site.cell->on_vacancy(0, first_seq(1), 0);
   site.run(900);
@@ -127,7 +126,7 @@ TEST(Harq, ABlockKeepsItsShapeAndAdvancesOnlyAfterAFailure) {
 TEST(Harq, DevicesSendFreshCheckedBytesThatMatchTheHistory) {
   FakeSite site(busy());
   std::vector<std::uint64_t> sent;
-  site.verdict = [&](const site::PlannedBlock& block) {
+  site.verdict = [&](const ru::PlannedBlock& block) {
     const Bytes bytes = site.cell->transmission(block.pusch).block;
     EXPECT_EQ(bytes.size(), block.pusch.bytes());
     EXPECT_TRUE(protocol::block_check_passes(block.pusch.user, block.seq, bytes));
@@ -145,35 +144,34 @@ TEST(Harq, DevicesSendFreshCheckedBytesThatMatchTheHistory) {
 TEST(Harq, AStuckBlockStopsItsUserAtTheWindow) {
   FakeSite site(
       busy({"carrier.users=1", "carriers_per_site=1", "traffic.small_share=1", "traffic.uplink_load=0.02"}));
-  site.verdict = [](const site::PlannedBlock& block) { return block.seq == 0 ? End::kFailed : End::kAcked; };
+  site.verdict = [](const ru::PlannedBlock& block) { return block.seq == 0 ? End::kFailed : End::kAcked; };
   site.run(500);
   EXPECT_EQ(site.cell->mark(0), 0);
-  EXPECT_EQ(std::ranges::max(site.planned, {}, &site::PlannedBlock::seq).seq,
-            protocol::Settings::kWindow - 1);
-  site.verdict = [](const site::PlannedBlock&) { return End::kAcked; };
+  EXPECT_EQ(std::ranges::max(site.planned, {}, &ru::PlannedBlock::seq).seq, protocol::Settings::kWindow - 1);
+  site.verdict = [](const ru::PlannedBlock&) { return End::kAcked; };
   site.run(510);
   EXPECT_GE(site.cell->mark(0), protocol::Settings::kWindow);
 }
 
 TEST(Harq, AUserHasNoMoreBlocksThanProcesses) {
   FakeSite site(busy({"harq.processes=2"}));
-  site.verdict = [](const site::PlannedBlock&) { return End::kMissed; };
+  site.verdict = [](const ru::PlannedBlock&) { return End::kMissed; };
   site.run(200);
-  EXPECT_EQ(std::ranges::max(site.planned, {}, &site::PlannedBlock::seq).seq, 1);
+  EXPECT_EQ(std::ranges::max(site.planned, {}, &ru::PlannedBlock::seq).seq, 1);
 }
 
 TEST(Harq, SecondsOfRefusalsStarveNoOldBlockAndThenDrain) {
   FakeSite site(busy({"duration_s=3", "traffic.uplink_load=1", "carriers_per_site=1"}));
-  site.verdict = [&](const site::PlannedBlock&) { return site.slot < 6000 ? End::kRefused : End::kAcked; };
+  site.verdict = [&](const ru::PlannedBlock&) { return site.slot < 6000 ? End::kRefused : End::kAcked; };
   site.run(6200);
   expect_valid_plans(site);
   EXPECT_TRUE(site.drained());
-  const site::PlannedBlock oldest = site.planned.front();
-  const auto same = [&](const site::PlannedBlock& b) {
+  const ru::PlannedBlock oldest = site.planned.front();
+  const auto same = [&](const ru::PlannedBlock& b) {
     return b.pusch.user == oldest.pusch.user && b.seq == 0;
   };
   EXPECT_EQ(std::ranges::count_if(site.planned, same), 6000 / FakeSite::kRoundTrip);
-  EXPECT_EQ(std::ranges::max(site.planned, {}, &site::PlannedBlock::waited).waited, 255);
+  EXPECT_EQ(std::ranges::max(site.planned, {}, &ru::PlannedBlock::waited).waited, 255);
 }
 
 TEST(Harq, APlanOfTinyBlocksStaysWithinItsLimit) {

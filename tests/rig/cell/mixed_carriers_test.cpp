@@ -29,7 +29,7 @@ TEST(MixedCarriers, EachSendsItsOwnLoadInItsOwnSlots) {
   site.run(end);
   std::array<std::set<Slot>, 3> ticks;
   std::array<double, 3> prbs{};
-  for (const site::PlannedBlock& block : site.planned) {
+  for (const ru::PlannedBlock& block : site.planned) {
     const phy::Pusch& pusch = block.pusch;
     ticks.at(pusch.carrier).insert(pusch.slot % 10);
     prbs.at(pusch.carrier) += pusch.pdu.rb_size;
@@ -63,7 +63,7 @@ TEST(MixedCarriers, ABlockKeepsItsLayersOverRetransmissionsAndARestart) {
   site.run(1000);
   std::map<std::pair<UserId, Seq>, int> of_blocks;
   std::set<int> seen;
-  for (const site::PlannedBlock& block : site.planned) {
+  for (const ru::PlannedBlock& block : site.planned) {
     const int layers = block.pusch.pdu.nr_of_layers;
     ASSERT_EQ(of_blocks.try_emplace({block.pusch.user, block.seq}, layers).first->second, layers);
   }
@@ -76,14 +76,14 @@ TEST(MixedCarriers, ABlockKeepsItsLayersOverRetransmissionsAndARestart) {
 
 TEST(MixedCarriers, ABlockWithMoreLayersThanItsCarrierNowHasIsGivenUp) {
   FakeSite site(mixed_site({"traffic.snr_db=35"}));
-  site.verdict = [](const site::PlannedBlock&) { return history::End::kFailed; };
+  site.verdict = [](const ru::PlannedBlock&) { return history::End::kFailed; };
   site.run(200);
   site.scenario.settings.each_carrier[0].ul_layers = 2;
   site.restart();
   site.planned.clear();
   site.run(400);
   ASSERT_FALSE(site.planned.empty());
-  for (const site::PlannedBlock& block : site.planned) ASSERT_LE(block.pusch.pdu.nr_of_layers, 2);
+  for (const ru::PlannedBlock& block : site.planned) ASSERT_LE(block.pusch.pdu.nr_of_layers, 2);
   EXPECT_TRUE(std::ranges::any_of(site.history.attempts, &history::Attempt::gives_up));
 }
 

@@ -19,7 +19,7 @@ Scenario one_site(const std::vector<std::string>& overrides) {
 
 /// Attempts pass or fail by the link curve, with no combining.
 void decode_by_the_curve(FakeSite& site) {
-  site.verdict = [&site, random = Random(1)](const site::PlannedBlock& block) mutable {
+  site.verdict = [&site, random = Random(1)](const ru::PlannedBlock& block) mutable {
     const phy::Pusch& where = block.pusch;
     const double errors =
         phy::block_error_rate(where.mcs, where.pdu.rb_size, site.cell->transmission(where).snr_db);
@@ -125,7 +125,7 @@ TEST(Traffic, TddPlansUplinkOnlyInUplinkSlots) {
   site.verdict = any_end;
   site.run(500);
   ASSERT_FALSE(site.planned.empty());
-  for (const site::PlannedBlock& block : site.planned) ASSERT_EQ(block.pusch.slot % 5, 4);
+  for (const ru::PlannedBlock& block : site.planned) ASSERT_EQ(block.pusch.slot % 5, 4);
 }
 
 TEST(Traffic, TraceRowsWaitButNeverMergeOrOvertake) {
@@ -139,7 +139,7 @@ TEST(Traffic, TraceRowsWaitButNeverMergeOrOvertake) {
 20000,0,0,0,9,9
 )");
   FakeSite site(one_site({"traffic.trace=" + csv, "traffic.snr_db=0"}));
-  site.verdict = [&](const site::PlannedBlock& block) {
+  site.verdict = [&](const ru::PlannedBlock& block) {
     const phy::Pusch& where = block.pusch;
     EXPECT_GT(site.cell->transmission(where).snr_db,
               phy::waterfall(where.mcs, where.pdu.rb_size).half_db - 3);
@@ -150,11 +150,7 @@ TEST(Traffic, TraceRowsWaitButNeverMergeOrOvertake) {
   for (const history::Attempt& a : site.history.attempts)
     found.push_back({a.slot, a.user - 64, a.prbs, a.mcs});
   const std::vector<std::array<Slot, 4>> expected = {
-      {2, 7, 200, 27},
-      {2, 9, LinkAdaptation(Scenario{}, 0, Direction::kUplink).widened(1, 0), 0},
-      {3, 8, 100, 3},
-      {3, 7, 6, 5},
-      {4, 8, 5, 4}};
+      {2, 7, 200, 27}, {2, 9, widened(1, 0), 0}, {3, 8, 100, 3}, {3, 7, 6, 5}, {4, 8, 5, 4}};
   EXPECT_EQ(found, expected);
 }
 

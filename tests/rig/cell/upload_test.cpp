@@ -23,7 +23,7 @@ std::string sent_by_device(const std::string& file, const std::vector<std::strin
                      overrides),
       1);
   std::map<Seq, std::string> blocks;
-  site.verdict = [&](const site::PlannedBlock& block) {
+  site.verdict = [&](const ru::PlannedBlock& block) {
     const history::End end = any_end(block);
     if (block.pusch.user == kSender && end == history::End::kAcked) {
       const Bytes bytes = site.cell->transmission(block.pusch).block;

@@ -1,6 +1,6 @@
-#include "check/histogram.h"
-#include "check/sorted_history.h"
 #include "history/format.h"
+#include "rig/check/histogram.h"
+#include "rig/check/sorted_history.h"
 #include "rig/check/story.h"
 
 namespace ranpool::rig {
@@ -157,23 +157,6 @@ TEST(Downlink, EachBlankSlotHasOneCause) {
   EXPECT_EQ(story.check().json["downlink"]["blank_for"]["refused"], 8);
 }
 
-TEST(Downlink, SlotsAfterTheSitesHaveStoppedAreCountedApartAndBlameNoServer) {
-  Story story;
-  const Slot end = slot_at(story.scenario.duration);
-  for (Slot slot = end - 4; slot < end + 3; ++slot) {
-    const std::uint64_t bits = story.submit(0, slot);
-    if (slot < end - 1) story.air(0, slot, bits);
-  }
-  story.node(NodeId::site(0)).set_last_act(slot_end(end));
-  const Report report = story.check();
-  EXPECT_THAT(report.summary(),
-              testing::HasSubstr("4 slots with data, 1 blank (25%); 3 more blank after the run's end\n"));
-  EXPECT_EQ(report.json["downlink"]["blank"], 4);
-  EXPECT_EQ(report.json["downlink"]["blank_for"]["server_late"], 2) << "the site ran during those";
-  EXPECT_EQ(report.json["downlink"]["blank_for"]["outage"], 2);
-  EXPECT_FALSE(report.held);
-}
-
 TEST(Downlink, ThatAnOutsideApplicationWasNeverAskedForIsBlankAsOftenAsItHadData) {
   Story story;
   for (Slot slot = 0; slot < 1000; ++slot) {
@@ -274,24 +257,6 @@ TEST(Figures, ARefusalAfterSamplesLeftIsAMiss) {
   EXPECT_EQ(uplink["missed"], 1);
   EXPECT_EQ(uplink["slots_admitted"], 1);
   EXPECT_EQ(uplink["refused_prb_share"], 0.5);
-}
-
-TEST(Figures, BusyTimeIsNoPartOfCpuTime) {
-  Story story;
-  story.facts.pool_cpu_s = 2;
-  story.facts.server_busy_s = {1, 1, 1};
-  EXPECT_THAT(
-      story.check().summary(),
-      testing::HasSubstr("pool 2.00 s, rig 0.00 s; by the clock, the pool's cores were busy for 3.00 s"));
-}
-
-TEST(Figures, ALinkWithoutTheSwitchEmulatorIsNotMeasured) {
-  for (const auto& [bytes, words] : {std::pair{0, "not measured"}, {125'000'000, "1.00 Gbit/s up"}}) {
-    Story story;
-    story.facts.live = true;
-    story.facts.fronthaul.uplink_bytes = bytes;
-    EXPECT_THAT(story.check().summary(), testing::HasSubstr(words));
-  }
 }
 
 TEST(Figures, ABusyRigIsNamedAndExcusesNothing) {

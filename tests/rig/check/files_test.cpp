@@ -3,7 +3,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "check/print_history.h"
+#include "rig/check/print_history.h"
 #include "rig/check/story.h"
 #include "support/temp_dir.h"
 

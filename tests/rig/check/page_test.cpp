@@ -4,8 +4,8 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "check/report/compare.h"
 #include "rig/check/story.h"
+#include "rig/report/compare.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {

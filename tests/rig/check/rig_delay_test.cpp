@@ -29,11 +29,9 @@ bool is_rig_late(const history::Attempt& attempt, const Spans& site, const Spans
   return story.check().json["uplink"]["slots_rig_late"] == 1;
 }
 
-bool is_blank_for_rig(const Spans& upper, const Spans& the_switch = {},
-                      const std::optional<history::Paced>& window = {}) {
+bool is_blank_for_rig(const Spans& upper, const Spans& the_switch = {}) {
   Story story;
   story.submit(0, kSlot);
-  if (window) story.server(1).record(*window);
   record(story, NodeId::upper(0), upper);
   record(story, NodeId::the_switch(), the_switch);
   return story.check().json["downlink"]["blank_for"]["rig"] == 1;
@@ -126,21 +124,6 @@ TEST(RigDelay, ABlankSlotIsTheRigsOnlyIfItWasItselfHeldUpForLong) {
   EXPECT_FALSE(is_blank_for_rig({{-2000, -1700}})) << "too short";
   EXPECT_FALSE(is_blank_for_rig({}, {{-1200, -900}})) << "too short";
   EXPECT_FALSE(is_blank_for_rig({{-1500, -500}})) << "it had been submitted";
-}
-
-TEST(RigDelay, AWindowThatRanOnExcusesOnlyASwitchThatHeldItsEndUntilTheGate) {
-  // It ends at -732, and the gate is at -550.
-  const history::Paced long_one{kSlot, micros(-1132), micros(900)};
-  EXPECT_TRUE(is_blank_for_rig({}, {{-800, -540}}, long_one));
-  EXPECT_FALSE(is_blank_for_rig({}, {{-800, -540}})) << "the plain window had ended";
-  EXPECT_FALSE(is_blank_for_rig({}, {{-800, -540}}, history::Paced{kSlot - 1, micros(-1132), micros(900)}));
-  EXPECT_FALSE(is_blank_for_rig({}, {{-700, -540}}, long_one)) << "all had been sent";
-  EXPECT_FALSE(is_blank_for_rig({}, {{-1200, -900}}, long_one)) << "it ran again in time";
-  EXPECT_FALSE(is_blank_for_rig({{-2000, -1700}}, {}, long_one)) << "too short";
-
-  const history::Paced late_one{kSlot, micros(-732), micros(500)};
-  EXPECT_FALSE(is_blank_for_rig({{-2000, -1700}}, {}, late_one));
-  EXPECT_FALSE(is_blank_for_rig({}, {{-1000, -700}}, late_one));
 }
 
 }  // namespace

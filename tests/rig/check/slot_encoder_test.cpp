@@ -1,4 +1,4 @@
-#include "check/slot_encoder.h"
+#include "rig/check/slot_encoder.h"
 
 #include <gtest/gtest.h>
 

@@ -4,9 +4,9 @@
 
 #include <map>
 
-#include "check/report/report.h"
-#include "check/slot_encoder.h"
 #include "history/buffer_recorder.h"
+#include "rig/check/slot_encoder.h"
+#include "rig/report/report.h"
 
 namespace ranpool::rig {
 

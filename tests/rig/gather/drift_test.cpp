@@ -3,8 +3,8 @@
 
 #include <cmath>
 
-#include "launch/gather/report_order.h"
-#include "sim/simulator.h"
+#include "rig/gather/report_order.h"
+#include "rig/sim/simulator.h"
 
 namespace ranpool::rig {
 namespace {

@@ -1,9 +1,9 @@
-#include "launch/gather/gather.h"
+#include "rig/gather/gather.h"
 
 #include "base/error.h"
-#include "launch/gather/clock_offsets.h"
-#include "launch/gather/history_pieces.h"
 #include "rig/check/story.h"
+#include "rig/gather/clock_offsets.h"
+#include "rig/gather/history_pieces.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {

@@ -1,9 +1,9 @@
-#include "launch/core_keeper.h"
+#include "rig/launch/core_keeper.h"
 
 #include <gtest/gtest.h>
 
-#include "launch/cache_probe.h"
-#include "launch/child.h"
+#include "rig/launch/cache_probe.h"
+#include "rig/launch/child.h"
 
 namespace ranpool::rig {
 namespace {

@@ -1,14 +1,14 @@
-#include "launch/layout.h"
+#include "rig/launch/layout.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "launch/core_survey.h"
-#include "launch/cores.h"
-#include "launch/deployment.h"
-#include "launch/rig_load.h"
-#include "launch/run_memory.h"
+#include "rig/launch/core_survey.h"
+#include "rig/launch/cores.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/rig_load.h"
+#include "rig/launch/run_memory.h"
 
 namespace ranpool::rig {
 namespace {

@@ -7,10 +7,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "check/run_facts.h"
-#include "launch/child.h"
-#include "launch/deployment.h"
 #include "live/address_book.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/child.h"
+#include "rig/launch/deployment.h"
 #include "support/loopback.h"
 #include "support/running_time.h"
 #include "support/temp_dir.h"
@@ -70,7 +70,6 @@ class RunTest : public testing::Test {
   Child::Command play_on_time(const std::string& keys, int time_scale = test::kOnTimeScale) const {
     Child::Command run = play(keys);
     run.arguments.insert(run.arguments.end(), {"--set", "time_scale=" + std::to_string(time_scale)});
-    run.arguments.insert(run.arguments.begin(), test::kButForTheHost);
     return run;
   }
 
@@ -110,14 +109,12 @@ class RunTest : public testing::Test {
 };
 
 TEST_F(RunTest, EveryKindOfNodeRebootsAndAllThatWasAcknowledgedIsDelivered) {
-  // Stretched, since a stall of the host that spans two of these events makes one of them.
-  status_of(play_on_time(
-      "duration_s: 0.3, events: [{at_s: 0.03, do: reboot, node: site-1, for_s: 0.02},"
-      "{at_s: 0.08, do: reboot, node: upper-0, for_s: 0.06},"
-      "{at_s: 0.13, do: reboot, node: servers, state: old, age_s: 0.01, for_s: 0.03},"
-      "{at_s: 0.22, do: kill, node: server-2, for_s: 0.03}, {at_s: 0.24, do: reboot, node: server-2, "
-      "for_s: 0.02}]",
-      100));
+  status_of(
+      play("duration_s: 0.3, events: [{at_s: 0.03, do: reboot, node: site-1, for_s: 0.02},"
+           "{at_s: 0.08, do: reboot, node: upper-0, for_s: 0.06},"
+           "{at_s: 0.13, do: reboot, node: servers, state: old, age_s: 0.01, for_s: 0.03},"
+           "{at_s: 0.22, do: kill, node: server-2, for_s: 0.03}, {at_s: 0.24, do: reboot, node: server-2, "
+           "for_s: 0.02}]"));
   expect_safe();
   EXPECT_EQ(report()["uplink"]["delivered"], report()["uplink"]["acked"]);
   const RunFacts facts = read_run_facts(out);

@@ -3,11 +3,11 @@
 #include <csignal>
 #include <deque>
 
-#include "check/run_facts.h"
-#include "launch/deployment.h"
-#include "launch/gather/process_facts.h"
 #include "node/seal.h"
 #include "protocol/fingerprint.h"
+#include "rig/check/run_facts.h"
+#include "rig/gather/process_facts.h"
+#include "rig/launch/deployment.h"
 #include "rig/operate/by_hand.h"
 
 namespace ranpool::rig {

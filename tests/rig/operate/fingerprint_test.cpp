@@ -28,8 +28,6 @@ std::map<std::string, Change> changes() {
       {"carrier.dl_layers", {"2"}},
       {"carrier.block_check", {"crc"}},
       {"carrier.tdd", {"DDDSU"}},
-      {"carrier.special_slot", {"'6:4:4'"}},
-      {"carrier.offset_to_carrier", {"102"}},
       {"radio.combining", {"radio"}},
       {"radio.hands_over", {"symbols"}},
       {"radio.kept_mb", {"8", "a site's own memory"}},
@@ -41,10 +39,7 @@ std::map<std::string, Change> changes() {
       {"pool.servers", {"41"}},
       {"pool.cores_per_server", {"20", "a server admits for its own cores; the shards are compared"}},
       {"pool.shards", {"3"}},
-      {"pool.largest_group", {"0.01"}},
       {"pool.domains", {"4"}},
-      {"pool.offices", {"2"}},
-      {"pool.each_server", {"[{servers: 0-1, rack: a}]"}},
       {"pool.uppers", {"2"}},
       {"pool.dus", {"true"}},
       {"pool.shared_storage", {"true"}},
@@ -102,11 +97,8 @@ class Fingerprint : public testing::Test {
 
 TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
   const std::map<std::string, Change> all = changes();
-  const form::Entries base = {{"sites", "6"},
-                              {"pool.uppers", "6"},
-                              {"pool.shards", "2"},
-                              {"carrier.antennas", "2"},
-                              {"carrier.tdd", "DDSUU"}};
+  const form::Entries base = {
+      {"sites", "6"}, {"pool.uppers", "6"}, {"pool.shards", "2"}, {"carrier.antennas", "2"}};
   const Deployment any;
   deployment_keys(any, [&](std::string_view name, const auto&, const auto&) {
     // They count through what is read from the sheet, as the next test shows.
@@ -119,7 +111,6 @@ TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
     if (name == "fronthaul.vlan") changed.emplace_back("fronthaul.transport", "dpdk");
     EXPECT_EQ(of_pool(changed) != of_pool(base), change->second.why_nodes_may_differ.empty()) << name;
   });
-  EXPECT_NE(of_pool({{"carrier.tdd", "DDDSU"}}), of_pool({}));
 }
 
 TEST_F(Fingerprint, StaysWhenThePoolGainsAServer) {

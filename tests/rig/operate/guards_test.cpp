@@ -1,9 +1,7 @@
-#include <fcntl.h>
 #include <sys/socket.h>
 
-#include "daemon/state/node_memory.h"
-#include "launch/cores.h"
-#include "launch/deployment.h"
+#include "rig/launch/cores.h"
+#include "rig/launch/deployment.h"
 #include "rig/operate/by_hand.h"
 
 namespace ranpool::rig {
@@ -58,9 +56,8 @@ TEST_F(Guards, AStaleStateIsReplacedButOneThatAMistakeWouldLoseIsKept) {
   replace_in("site-0/scenario.yaml", "users: 64", "users: 640");
   {
     const std::ifstream in_use(path("site-0/node-state"));
-    // This site has nothing to lose, but the file may have another node's parts (O2007).
-    EXPECT_EQ(dry_run("site-0"), 0);
-    EXPECT_THAT(text(), HasSubstr("node-state, from its last life"));
+    EXPECT_EQ(dry_run("site-0"), 2);
+    EXPECT_THAT(text(), HasSubstr("Put the scenario back"));
   }
   EXPECT_EQ(dry_run("site-0"), 0);
   EXPECT_THAT(text(), HasSubstr("in place of one left from a start with other sizes"));
@@ -77,20 +74,6 @@ TEST_F(Guards, AStaleStateIsReplacedButOneThatAMistakeWouldLoseIsKept) {
   start(kSite);
   wait_for_log(kSite, "starting as after a reboot");
   stop_all();
-}
-
-TEST_F(Guards, ADryRunRefusesOtherSizesOnceTheSiteHasHadAnAck) {
-  configure();
-  start(kSite);
-  wait_for_log(kSite, "is up");
-  children.clear();
-  {
-    const live::Descriptor file(open(path("site-0/node-state").c_str(), O_RDWR | O_CLOEXEC));
-    daemon::NodeMemory(file).counters(kSite).add(node::Counter::acked);
-  }
-  replace_in("site-0/scenario.yaml", "users: 64", "users: 640");
-  EXPECT_EQ(dry_run("site-0"), 2);
-  EXPECT_THAT(text(), HasSubstr("Put the scenario back"));
 }
 
 TEST_F(Guards, AStateThatCannotBeOpenedIsNotTakenForNone) {

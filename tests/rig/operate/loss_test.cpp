@@ -1,4 +1,4 @@
-#include "launch/gather/process_facts.h"
+#include "rig/gather/process_facts.h"
 #include "rig/operate/by_hand.h"
 
 namespace ranpool::rig {

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "launch/child.h"
+#include "rig/launch/child.h"
 #include "support/loopback.h"
 #include "support/temp_dir.h"
 

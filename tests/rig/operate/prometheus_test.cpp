@@ -34,8 +34,8 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
       << text("prometheus.log");
   // Loss, so that no total that is compared is zero. The rig must be on time for that to be excused, so time
   // is stretched past a host's stalls.
-  Child ranpool(command({test::kButForTheHost, RANPOOL_PROGRAM, "run", scenario, "--out", path("out"),
-                         "--set", "time_scale=" + std::to_string(test::kOnTimeScale), "--set",
+  Child ranpool(command({"ranpool", "run", scenario, "--out", path("out"), "--set",
+                         "time_scale=" + std::to_string(test::kOnTimeScale), "--set",
                          "events=[{at_s: 0.02, do: impair, loss: 0.05, corrupt: 0.01, for_s: 0.05}]",
                          "--metrics", "0", "--metrics-wait", "60"},
                         "run.log"));

@@ -5,8 +5,8 @@
 #include <regex>
 
 #include "daemon/state_file.h"
-#include "launch/gather/process_facts.h"
 #include "released/released.h"
+#include "rig/gather/process_facts.h"
 
 namespace ranpool::rig {
 namespace {
@@ -71,7 +71,8 @@ class Upgrade : public Released {
       return std::ranges::any_of(read_process_facts(path("by-hand")),
                                  [&](const ProcessFacts& facts) { return facts.blocks_delivered >= count; });
     }));
-    statuses = stop_together();
+    for (const auto& [node, child] : children) child.signal(SIGTERM);
+    for (auto& [node, child] : children) statuses[node] = status_of(child);
     ASSERT_EQ(run({"ranpool", "history", path("by-hand")}), 0) << text();
   }
 
@@ -98,16 +99,7 @@ class Upgrade : public Released {
 
 TEST_F(Upgrade, AConfiguredFolderCarriesTraffic) {
   for (const char* output : {"history", "facts", "spool"}) fs::remove_all(path("by-hand/") + output);
-  // The release's traffic lasts 1.2 s on the wall, which a slow start or one stall of the host can take.
-  folder.write("by-hand/scenario.yaml", std::regex_replace(text("by-hand/scenario.yaml"),
-                                                           std::regex("duration_s: .*"), "duration_s: 60"));
   start_all(live::wall_now() + 3 * live::kWallSecond);
-  EXPECT_TRUE(test::eventually([&] {
-    const std::vector<ProcessFacts> all = read_process_facts(path("by-hand"));
-    return std::ranges::count_if(all, [](const ProcessFacts& facts) {
-             return facts.nodes.front().kind() == NodeKind::kSite && facts.counters.at("slots_aired") > 0;
-           }) == 2;
-  })) << text("site-0.log");
   stop_after_deliveries(10);
   EXPECT_THAT(statuses, testing::Each(testing::Pair(testing::_, 0)));
   EXPECT_THAT(text(), HasSubstr(R"("ev":"air")"));

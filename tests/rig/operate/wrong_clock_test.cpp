@@ -1,5 +1,5 @@
-#include "launch/deployment.h"
-#include "launch/gather/process_facts.h"
+#include "rig/gather/process_facts.h"
+#include "rig/launch/deployment.h"
 #include "rig/operate/by_hand.h"
 
 // The sanitizers stand in for clock_gettime themselves.

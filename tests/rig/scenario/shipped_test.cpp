@@ -27,7 +27,6 @@ TEST(Shipped, TheManualHasEveryKeyWithItsDefault) {
   std::erase(text, '`');
   Scenario defaults;
   defaults.settings.uppers = 0;
-  defaults.largest_group = Scenario::kAutoGroups;
   std::vector<std::pair<std::string, std::string>> entries;
   scenario_keys(defaults, form::writer(entries));
   for (const auto& [name, value] : entries) {

@@ -1,13 +1,13 @@
-#include "launch/switch/switch.h"
+#include "rig/switch/switch.h"
 
 #include <gtest/gtest.h>
 
 #include "fronthaul/ecpri.h"
 #include "history/buffer_recorder.h"
-#include "launch/switch/held_up.h"
 #include "live/pieces.h"
 #include "live/sender.h"
 #include "protocol/messages.h"
+#include "rig/switch/held_up.h"
 #include "support/loopback.h"
 
 namespace ranpool::rig {

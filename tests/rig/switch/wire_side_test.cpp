@@ -1,4 +1,4 @@
-#include "launch/switch/wire_side.h"
+#include "rig/switch/wire_side.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -6,9 +6,9 @@
 #include <chrono>
 #include <thread>
 
-#include "launch/wire/card_port.h"
-#include "launch/wire/memif_peer.h"
-#include "launch/wire/wire_port.h"
+#include "rig/wire/card_port.h"
+#include "rig/wire/memif_peer.h"
+#include "rig/wire/wire_port.h"
 #include "support/loopback.h"
 #include "support/temp_dir.h"
 

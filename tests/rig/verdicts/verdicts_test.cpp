@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "sim/simulator.h"
+#include "rig/sim/simulator.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {

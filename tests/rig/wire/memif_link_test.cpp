@@ -1,4 +1,4 @@
-#include "launch/wire/memif_link.h"
+#include "rig/wire/memif_link.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
-#include "launch/wire/wire_port.h"
+#include "rig/wire/wire_port.h"
 #include "support/loopback.h"
 
 namespace ranpool::rig {

@@ -35,7 +35,6 @@ downlink:
   lead_slots: 4
   advance_us: 50
 pool:
-  largest_group: site
   servers: 7
   cores_per_server: 2
   shards: auto

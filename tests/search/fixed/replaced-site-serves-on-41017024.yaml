@@ -31,7 +31,6 @@ downlink:
   lead_slots: 3
   advance_us: 50
 pool:
-  largest_group: site
   servers: 2
   cores_per_server: 2
   shards: auto

@@ -35,7 +35,6 @@ downlink:
   lead_slots: 3
   advance_us: 50
 pool:
-  largest_group: site
   servers: 4
   cores_per_server: 4
   shards: auto

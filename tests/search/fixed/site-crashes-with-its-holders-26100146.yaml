@@ -30,7 +30,6 @@ downlink:
   lead_slots: 3
   advance_us: 50
 pool:
-  largest_group: site
   servers: 2
   cores_per_server: 3
   shards: auto

@@ -28,7 +28,6 @@ harq:
 downlink:
   lead_slots: 3
 pool:
-  largest_group: site
   servers: 3
   cores_per_server: 2
   shards: auto

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/search/search.h"
+#include "rig/search/search.h"
 
 namespace ranpool::rig::search {
 namespace {

@@ -1,0 +1,1 @@
+ranpool_library(ru ranpool::protocol)

@@ -1,0 +1,41 @@
+#include "ru/failing_carriers.h"
+
+#include <algorithm>
+#include <boost/range/algorithm_ext/erase.hpp>
+
+namespace ranpool::ru {
+
+bool FailingCarriers::Carrier::add_silence(const phy::Pusch& pusch) {
+  const auto is_over = [&](const Silence& earlier) {
+    return earlier.rnti == pusch.pdu.rnti || pusch.slot - earlier.slot > kTogether / kSlotTime;
+  };
+  boost::remove_erase_if(silences, is_over);
+  if (silences.size() == kCrowd) silences.erase(silences.begin());
+  silences.push_back({pusch.pdu.rnti, pusch.slot});
+  return silences.size() == kCrowd;
+}
+
+void FailingCarriers::on_outcome(const PlannedBlock& block, history::End end, bool was_silent) {
+  const phy::Pusch& pusch = block.pusch;
+  Carrier& carrier = carriers_[pusch.carrier % context_.settings.carriers_per_site];
+  const bool was_failing = carrier.is_failing;
+  if (end == history::End::kAcked) {
+    carrier = {.last_passed = pusch.slot};
+  } else if (end == history::End::kFailed) {
+    // A Msg3 is planned as if it had waited for ever. Nothing says that there is a device behind it.
+    const bool is_unused = was_silent && (block.waited == UINT8_MAX || !carrier.add_silence(pusch));
+    if (is_unused) context_.count(node::Counter::unused_grants);
+    // Noise is taken for a device now and then, which must not add up through a quiet night.
+    if (carrier.failures < kFailures) carrier.failures = std::max(carrier.failures + (is_unused ? -1 : 1), 0);
+    const bool may_be_pause = was_silent && pusch.slot - carrier.last_passed < kLongestPause / kSlotTime;
+    carrier.is_failing |= carrier.failures == kFailures && !may_be_pause;
+  }
+  if (carrier.is_failing != was_failing) publish();
+}
+
+void FailingCarriers::publish() {
+  context_.counters.set(node::Counter::failing_carriers,
+                        std::ranges::count(carriers_, true, &Carrier::is_failing));
+}
+
+}  // namespace ranpool::ru

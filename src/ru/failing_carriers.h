@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+
+#include "protocol/context.h"
+#include "ru/mac.h"
+
+namespace ranpool::ru {
+
+/// Finds a carrier that decodes nothing, which its site's sums would hide. A grant that held only noise is no
+/// sign of that, since devices miss and skip grants, and noise passes for a preamble. But if several devices
+/// fall silent together, the carrier may be deaf (journal/unused-grants.md).
+class FailingCarriers {
+ public:
+  /// Attempts in a row. A whole carrier's users fail some tens in a short fade.
+  static constexpr int kFailures = 256;
+  /// So many silent devices, within so long and with no block passed between them, count as failures.
+  static constexpr std::size_t kCrowd = 4;
+  static constexpr Nanos kTogether = millis(1000);
+  /// A connected device that skips grants sends something more often than this.
+  static constexpr Nanos kLongestPause = millis(30'000);
+
+  explicit FailingCarriers(protocol::Context& context) : context_(context) { publish(); }
+
+  void on_outcome(const PlannedBlock& block, history::End end, bool was_silent);
+
+ private:
+  struct Silence {
+    int rnti;
+    Slot slot;
+  };
+  struct Carrier {
+    int failures = 0;
+    bool is_failing = false;
+    Slot last_passed = slot_at(kLongAgo);
+    /// The latest of each device, oldest first.
+    boost::container::static_vector<Silence, kCrowd> silences;
+
+    /// Returns whether this makes a crowd.
+    bool add_silence(const phy::Pusch& pusch);
+  };
+
+  void publish();
+
+  protocol::Context& context_;
+  std::array<Carrier, protocol::Settings::kMaxCarriersPerSite> carriers_{};
+};
+
+}  // namespace ranpool::ru

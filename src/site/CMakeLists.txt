@@ -1,1 +1,0 @@
-ranpool_library(site ranpool::protocol)

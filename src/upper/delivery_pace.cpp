@@ -1,0 +1,42 @@
+#include "upper/delivery_pace.h"
+
+namespace ranpool::upper {
+namespace {
+
+// IntakeLimit alone keeps shorter calls from the downlink.
+constexpr Nanos kSlowCall = kSlotTime * 3 / 4;
+// A submission that is this late still airs.
+constexpr Nanos kHarmless = kSlotTime / 2;
+// A call that is no longer, and begins just after a submission, lets the node skip none.
+constexpr Nanos kFreeCall = kSlotTime * 9 / 4;
+constexpr int kRestFactor = 10;
+// Only the next call shows whether the application has recovered, and the uplink is refused until then.
+constexpr Nanos kLongestRest = millis(50);
+
+}  // namespace
+
+Nanos DeliveryPace::rest() const {
+  return std::clamp<Nanos>(kRestFactor * (call() - kFreeCall), 0, kLongestRest);
+}
+
+void DeliveryPace::on_delivered() {
+  const Nanos turn = context_.steady(context_.now);
+  const Nanos began = std::max(turn, returned_);
+  returned_ = turn + context_.host.time_in_turn();
+  calls_ = {returned_ - began, calls_[0], calls_[1]};
+  if (call() < kSlowCall || slots_without_data_ >= kQuietSlots) return;
+  state_ = State::kResting;
+  rests_until_ = returned_ + rest() - kHarmless;
+}
+
+void DeliveryPace::on_submission(Nanos due) {
+  const bool is_quiet = ++slots_without_data_ >= kQuietSlots;
+  if (state_ == State::kResting && (is_quiet || context_.steady(due) >= rests_until_)) state_ = State::kReady;
+}
+
+std::optional<double> DeliveryPace::capacity() const {
+  if (held_.empty()) return std::nullopt;
+  return static_cast<double>(kSlotTime) / static_cast<double>(call() + rest() - kHarmless + kSlotTime);
+}
+
+}  // namespace ranpool::upper

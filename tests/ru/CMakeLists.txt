@@ -1,0 +1,1 @@
+ranpool_test(ru ONE_THREAD ranpool::stage)

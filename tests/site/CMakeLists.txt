@@ -1,1 +1,0 @@
-ranpool_test(site ONE_THREAD ranpool::stage)
