@@ -1,0 +1,46 @@
+# A clock that stands while the host withholds a CPU
+
+**Problem.** CI refused three of four submissions, for six different tests, on hosts whose hypervisor took up to 56% of the CPUs' time. Of 741 fault tests, over a hundred wait for a page or a lease, or compare a rate or a time with a limit. All assume that time passes only while the pool can run.
+
+**Decision.** Each fault test gets two CPUs of its own. A watcher at real-time priority on each of them looks at the clock every 0.5 ms, and a preloaded library lets the test's clock run for only 1 ms after the older of those looks. So the test has the time of a quiet host. A node that is paused, slow or kept waiting by the test's other processes still loses its time. No limit, load or seed has changed. `audit.drill` and `docs.*` run in the same way.
+
+| option | why it lost |
+| --- | --- |
+| Stretch each test that fails | [Tried twice](flaky-tests.md). No stretch outlasts every stall, and each refusal came from other tests |
+| Excuse what the host may have caused | It is a kinder checker |
+| One CPU for each test | The race H2003 showed in none of 20 plays, against 12 on the old harness and 9 on two CPUs |
+| A clock for each CPU | Work on one CPU took no time while the other was withheld |
+
+## The first check
+
+One model wrote it, and a second found it less strict: a server that stopped 0.4 s late passed in five of seven ways. That model mended it. All 27 tests of known bugs then failed as they should, and all 741 fault tests passed, on an idle host and under a hog that took half of each CPU. Of 30 tests under a hog that took 70%, four failed on the host's clock, and none on this one.
+
+## The second check
+
+A third model read the mended change and tried it. **It is as strict as the old harness on a quiet host, and under stalls for each way in which the product waits.** A hog at priority 99 took half of both CPUs, in bursts of about 30 ms. A program then spent 0.4 s in each way, and read the clock.
+
+| the 0.4 s were spent | host's clock | this clock, quiet | the same bursts on both CPUs | independent bursts |
+| --- | --- | --- | --- | --- |
+| computing | 0.51 | 0.45 | 0.52 | 0.48 |
+| computing at real-time priority | 0.40 | 0.42 | 0.43 | 0.42 |
+| in `usleep`, or in `poll` | 0.40 | 0.40 | 0.40 | 0.40 |
+| in 800 sleeps of 0.5 ms | 0.49 | 0.46 | 0.48 | 0.47 |
+| in the kernel, which filled 1 GB of pages in about 0.5 s | 0.62 | 0.74 | 0.62 | 0.60 |
+| in `select` | 0.40 | 0.40 | **0.20** | **0.10** |
+
+The five marked tests showed their bugs under that hog. The check found three faults, which are mended:
+
+- **Tests on the same CPUs held each other up.** A watcher spun until its sibling had run, which the watcher of another test kept from running. Three sleeps of 2 s took 14 s, and now take 4. A watcher now yields.
+- **A test hung for ever if its runner was killed,** since the clock waited for dead watchers. They now release it when their parent goes.
+- **The clock was a file on disk,** by reading. A watcher could wait for the file system, while its sibling kept the kernel's worker off the other CPU. It is now shared memory.
+
+## Limits
+
+- `select`, `sleep`, `epoll_wait`, timerfd, etcd, `tc`, disks and files' dates keep the host's time, so under stalls they seem quicker. The product waits by none of those calls. Add one to `steady_clock.c` when it does.
+- At the start of a stall, the other CPU works for up to 0.5 ms while the clock stands.
+- A race that needs three threads to run at the same instant cannot show.
+- Under heavy stalls, `allow` makes up for less of the time in which nodes waited for each other. It never gives less than its length.
+- Other work at the usual priority on the test's CPUs is not made up for.
+- Without real-time priority, or with fewer than 16 CPUs, `scripts/test` plays the tests on the host's clock.
+- When half of each CPU is taken independently, a test lasts about three and a half times as long.
+- The host's stalls have found real bugs, and now will not. So `scripts/test release` plays stalls on purpose.
