@@ -149,6 +149,11 @@ bool PairChooser::needs_standby() const {
            !candidates_[standby_].last.shows(protocol::Presence::kHasHandedOn)));
 }
 
+NodeId PairChooser::former_member() const {
+  const bool is_needed = slot_ < std::max(candidates_[owner_].lacks_until, candidates_[standby_].lacks_until);
+  return is_needed && !pair().has(former_) ? former_ : NodeId();
+}
+
 // A new standby may never have met the owner, and is given the time to.
 bool PairChooser::is_cut_from_owner(std::size_t rank) const {
   return rank == standby_ ? plans_split_ >= gone_ : rank != owner_ && candidates_[rank].last.misses_partner();
@@ -211,6 +216,7 @@ void PairChooser::note_change(protocol::Pair before) {
       continue;
     }
     candidate.fell_silent = candidate.unanswered >= gone_ && candidate.last.heard != slot_at(kLongAgo);
+    if (candidate.unanswered < gone_) former_ = candidate.id;
     if (was_on_trial && candidate.unanswered >= gone_) {
       candidate.backoff = std::clamp(2 * candidate.backoff, kShortestRest, kLongestRest);
       candidate.planless_until = slot_ + candidate.backoff;

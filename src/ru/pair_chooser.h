@@ -36,6 +36,8 @@ class PairChooser {
   /// which only an owner grants.
   void set_recalling(bool is_recalling) { is_recalling_ = is_recalling; }
   protocol::Pair pair() const { return {candidates_[owner_].id, candidates_[standby_].id}; }
+  /// The server that last left the pair alive, for as long as a member may lack soft state that it has.
+  NodeId former_member() const;
 
  private:
   struct Candidate {
@@ -92,6 +94,7 @@ class PairChooser {
   std::size_t owner_ = 0;
   std::size_t standby_ = 1;
   std::size_t swept_ = 0;
+  NodeId former_;
   int plans_split_ = 0;  ///< in a row, while both of the pair answered and the standby missed the owner
   bool is_recalling_ = false;
   Slot refused_ = slot_at(kLongAgo);     ///< for cores

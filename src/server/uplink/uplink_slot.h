@@ -53,6 +53,7 @@ struct UplinkSlot {
   RunId run = 0;
   Boot site_boot = 0;
   NodeId partner;
+  NodeId former;  ///< as in protocol::FormerMember
   bool is_owner = false;
   bool site_hears_partner = true;
   bool is_measured = false;
