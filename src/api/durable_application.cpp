@@ -7,6 +7,7 @@
 
 #include "api/logs.h"
 #include "durable/log.h"
+#include "upper/lines.h"
 
 namespace ranpool {
 namespace {
@@ -154,7 +155,11 @@ void DurableApplication::end(const upper::User& user, bool is_settled, const upp
               .is_settled = static_cast<std::uint8_t>(is_settled)});
 }
 
-void DurableApplication::note(const upper::Entry& entry, Nanos /*now*/) { logs_->add({.entry = entry}); }
+// The count has gone back with the log. The pool's time has not, and no log gets a record a nanosecond.
+void DurableApplication::note(const upper::Entry& entry, Nanos now) {
+  logs_->add(
+      {.entry = entry, .next = upper::shows_restore(entry) ? static_cast<Seq>(std::max<Nanos>(now, 0)) : 0});
+}
 
 std::size_t DurableApplication::unsynced(Nanos /*now*/) { return logs_->unsynced(); }
 

@@ -18,7 +18,8 @@ struct Record {
   enum class Kind : std::uint8_t { kDeliver, kDeliverInDoubt, kRecovered, kGap, kGivenUp, kEnd };
 
   Kind kind = Kind::kDeliver;
-  /// Counts the log's records from 0. A record that is replayed has the number that it had.
+  /// Counts the log's records from 0. A record that is replayed has the number that it had. Once a log has
+  /// been restored or emptied, the count jumps beyond all numbers that were ever used.
   std::uint64_t number = 0;
   /// `user` and `seq` are set for every kind: a gap begins at `seq`, and an end has its user's first. Only
   /// the first three kinds have bytes.
@@ -65,10 +66,10 @@ struct DurableOptions {
 /// on that site's own thread, and the receiver is destroyed there once the site has moved on.
 ///
 /// The last node's receiver may still be in one call while the next one is restored. If its machine was
-/// paused with all its clocks, it may also begin calls for 5 ms after the pause, however late that is. It
-/// takes only records that the next one gets too, under the same numbers. So fence by number: write each
-/// record's effects under its site and number, where writing them again changes nothing, and let `restore`
-/// undo none of them.
+/// paused with all its clocks, it may also begin calls for 5 ms and some round trips to the storage after the
+/// pause, however late that is. It takes only records that the next one gets too, under the same numbers. So
+/// fence by number: write each record's effects under its site and number, where writing them again changes
+/// nothing, and let `restore` undo none of them.
 using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
 
 struct SharedOptions {

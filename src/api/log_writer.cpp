@@ -75,7 +75,10 @@ class Ledgers {
   std::optional<Record> play(Bytes body) {
     const auto call = take_from<Call>(body);
     put(call.entry);
-    if (call.kind == Call::kNote) return std::nullopt;
+    if (call.kind == Call::kNote) {
+      records_ = std::max(records_, call.next);
+      return std::nullopt;
+    }
     if (call.kind > static_cast<std::uint8_t>(Kind::kEnd)) throw Log::Unreadable();
     return Record{.kind = static_cast<Kind>(call.kind),
                   .number = records_++,

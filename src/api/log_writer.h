@@ -19,7 +19,7 @@ struct Call {
 
   upper::Entry entry;
   Seq seq = 0;
-  Seq next = 0;
+  Seq next = 0;  ///< of a note: the least number of the next record
   Slot slot = 0;
   RunId run = 0;
   RunId origin = 0;

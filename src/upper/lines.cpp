@@ -60,6 +60,12 @@ bool shows_turn(const Entry& entry) {
   return head != nullptr && (head->last_turn != 0 || head->next_turn != 0);
 }
 
+bool shows_restore(const Entry& entry) {
+  const std::optional<Line> line = intact_line_of(entry);
+  const Head* head = line ? std::get_if<Head>(&*line) : nullptr;
+  return head != nullptr && head->behind != Head::Behind::kNo;
+}
+
 bool is_signature(const Entry& entry) {
   const std::optional<Line> line = intact_line_of(entry);
   return line && std::holds_alternative<Writer>(*line);

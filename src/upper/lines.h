@@ -135,6 +135,8 @@ Entry entry_of(int site, std::uint32_t key, const Line& line);
 Line line_of(int site, const Entry& entry);
 /// Whether it is the head of a ledger that an upper node has gone on from. An imported one is not yet.
 bool shows_turn(const Entry& entry);
+/// Whether it is the head of a ledger that lacks what an earlier one had, as after a restore.
+bool shows_restore(const Entry& entry);
 /// Whether it only names a writer, as a start that is refused on empty storage leaves it.
 bool is_signature(const Entry& entry);
 
