@@ -14,3 +14,16 @@ The rest is ten times what a call takes beyond 1.1 ms, and [50 ms at most](bugs/
 - A node with no downlink for 32 ms does not rest.
 - An orphan's blocks are not held. The servers' answers about it are judged as if it had taken all that it can.
 - Blocks that were acknowledged before the third slow call wait for their turns too, which can take seconds.
+
+## Runs of shorter calls
+
+Calls under 375 us were left to the sites' limit. But one datagram or mark hands over all of its blocks, and four calls of 250 us take two slots. A busy host made the runs longer, which failed CI.
+
+Now a run of calls over 31 us breaks off when the next slot's downlink is due, and goes on just after it, with no rest. Blocks that are held so count as a queue for the limit, which therefore still lets quiet sites keep all of theirs.
+
+| at 250 us a block, stretched 40 times on a busy host | the quiet site's slots aired, before the surge and in it | blocks delivered a slot |
+| --- | --- | --- |
+| without the break, three plays | 97% and 83%, 98% and 78%, 94% and 69% | 1.1 to 1.5 |
+| with it, two plays | 96% and 97%, 98% and 95% | 1.2 to 1.3 |
+
+Each held block costs a copy, so shorter calls are never held. Calls of 1 and 5 ms gave the same as before, side by side.

@@ -3,8 +3,9 @@
 namespace ranpool::upper {
 namespace {
 
-// IntakeLimit alone keeps shorter calls from the downlink.
 constexpr Nanos kSlowCall = kSlotTime * 3 / 4;
+// To hold a block costs a copy. IntakeLimit alone keeps shorter calls from the downlink.
+constexpr Nanos kShortCall = kSlotTime / 16;
 // A submission that is this late still airs.
 constexpr Nanos kHarmless = kSlotTime / 2;
 // A call that is no longer, and begins just after a submission, lets the node skip none.
@@ -24,18 +25,25 @@ void DeliveryPace::on_delivered() {
   const Nanos began = std::max(turn, returned_);
   returned_ = turn + context_.host.time_in_turn();
   calls_ = {returned_ - began, calls_[0], calls_[1]};
-  if (call() < kSlowCall || slots_without_data_ >= kQuietSlots) return;
+  if (call() < kShortCall || slots_without_data_ >= kQuietSlots) return;
+  if (call() < kSlowCall && returned_ + call() / 2 < next_submission_) return;
   state_ = State::kResting;
-  rests_until_ = returned_ + rest() - kHarmless;
+  rests_until_ = call() < kSlowCall ? kLongAgo : returned_ + rest() - kHarmless;
+}
+
+void DeliveryPace::hold(const User& user) {
+  if (held_.empty()) held_since_ = context_.steady(context_.now);
+  held_.push_back(user);
 }
 
 void DeliveryPace::on_submission(Nanos due) {
+  next_submission_ = context_.steady(due) + kSlotTime;
   const bool is_quiet = ++slots_without_data_ >= kQuietSlots;
   if (state_ == State::kResting && (is_quiet || context_.steady(due) >= rests_until_)) state_ = State::kReady;
 }
 
 std::optional<double> DeliveryPace::capacity() const {
-  if (held_.empty()) return std::nullopt;
+  if (held_.empty() || call() < kSlowCall) return std::nullopt;
   return static_cast<double>(kSlotTime) / static_cast<double>(call() + rest() - kHarmless + kSlotTime);
 }
 

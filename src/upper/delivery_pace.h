@@ -12,8 +12,8 @@ namespace ranpool::upper {
 
 /// Keeps an application that is slow over every block from blanking the downlink, which it cannot be asked
 /// for during a call. Such an application gets one block just after a slot's downlink has left. A call that
-/// spans slots is followed by a rest, so that about a tenth of them are lost. See
-/// journal/slow-application.md.
+/// spans slots is followed by a rest, so that about a tenth of them are lost. A run of shorter calls breaks
+/// off for each slot's downlink. See journal/slow-application.md.
 class DeliveryPace {
  public:
   /// `context` outlives it.
@@ -23,7 +23,7 @@ class DeliveryPace {
   /// After each call that hands over a block.
   void on_delivered();
   /// The user's next block is there, and waits for its turn.
-  void hold(const User& user) { held_.push_back(user); }
+  void hold(const User& user);
 
   /// A slot's downlink is handed in, which was `due` then.
   void on_submission(Nanos due);
@@ -35,8 +35,10 @@ class DeliveryPace {
     for (state_ = State::kOpen; may_deliver() && !held_.empty(); held_.pop_front()) visit(held_.front());
   }
 
-  /// In blocks a slot, while any is held.
+  /// In blocks a slot, while any is held for slow calls.
   std::optional<double> capacity() const;
+  /// For how long blocks have been held without a break.
+  Nanos queued_for() const { return held_.empty() ? 0 : context_.steady(context_.now) - held_since_; }
 
  private:
   enum class State : std::uint8_t { kOpen, kResting, kReady };
@@ -53,6 +55,8 @@ class DeliveryPace {
   // As Context::steady.
   Nanos returned_ = kLongAgo;
   Nanos rests_until_ = kLongAgo;
+  Nanos next_submission_ = kNever;
+  Nanos held_since_ = 0;
   Slot slots_without_data_ = kQuietSlots;
   std::deque<User> held_;
 };

@@ -47,6 +47,10 @@ class Seat {
 
   /// From the claim on.
   bool has_claim() const { return is_reading_ || link_; }
+  /// Whether it serves, or waits for neither the operator nor an application that hangs.
+  bool is_soon_served() const {
+    return is_serving_ || (has_claim() && !is_overdue() && !(link_ && link_->turn().awaits_init()));
+  }
   /// Null unless the ledger is read.
   SiteLink* link() const { return link_.get(); }
   SiteLink* serving() const { return is_serving_ ? link_.get() : nullptr; }

@@ -3,7 +3,7 @@
 from functools import partial
 
 from harness import FaultTest, Node, Pool
-from harness.growth import sharing
+from harness.growth import apply, expect_all_follow, expect_all_served, join, sharing
 
 
 def is_ready(node: Node) -> bool:
@@ -91,3 +91,26 @@ class ConfirmedDrains(FaultTest):
         pool.drain(leaving)
         pool.expect_service()
         pool.judge()
+
+    def expect_rolling_restart_beside_a_site_that_never_ran(self, pool: Pool) -> None:
+        self.serving(pool)
+        nodes = pool.servers[:2] + (pool.uppers if len(pool.uppers) > 1 else [])
+        site = pool.add_host("site")
+        apply(pool)
+        expect_all_follow(pool)
+        pool.allow(0.3)
+        for node in nodes:
+            pool.drain(node)
+            pool.stop(node)
+            pool.start(node)
+            pool.add(node)
+            pool.expect(f"{node} is ready", partial(is_ready, node))
+        join(pool, site)
+        expect_all_served(pool)
+        pool.judge()
+
+    def test_rolling_restart_ends_before_an_applied_site_is_added(self) -> None:
+        self.expect_rolling_restart_beside_a_site_that_never_ran(Pool(servers=4))
+
+    def test_rolling_restart_with_shared_storage_ends_before_an_applied_site_is_added(self) -> None:
+        self.expect_rolling_restart_beside_a_site_that_never_ran(sharing(Pool(servers=4, sites=2, uppers=2)))
