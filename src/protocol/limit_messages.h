@@ -8,6 +8,10 @@ namespace ranpool::protocol {
 /// A Refusal's index, from the standby: it has no room for the slot's samples, whoever granted them.
 inline constexpr std::uint16_t kWholePlan = UINT16_MAX;
 
+/// In place of a PlanEntry's `above_mark`: the MAC offers this refused block again ahead of the one at the
+/// mark, and all below the mark is safe. So the user's stream waits for it as much as for that one.
+inline constexpr std::uint8_t kInsistedOn = 128;
+
 /// Upper node, while its thread cannot take all that its sites would send: this site's part.
 struct Intake {
   static constexpr std::uint8_t kType = 180;

@@ -1,6 +1,7 @@
 #include "ru/custody.h"
 
 #include "protocol/block_check.h"
+#include "protocol/limit_messages.h"
 #include "protocol/pause_messages.h"
 #include "protocol/subject.h"
 
@@ -57,9 +58,22 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
 // that it has no samples left, the block that it insists on must go.
 bool Custody::has_room(const PlannedBlock& block) {
   if (is_at_mark(block)) return kept_.fullness() < 1 || is_all_safe();
-  if (kept_.fullness() >= 1 || !is_all_safe() || context_.now < servers_full_until_) return false;
+  if (context_.now < servers_full_until_ && !is_insisted_on(block)) return false;
+  if (kept_.fullness() < kFullForLaterBlocks) return true;
+  if (kept_.fullness() >= 1 || !is_all_safe()) return false;
   const UserId user = block.pusch.user;
   return mac_.is_idle(user, mac_.mark(user)) && !has_samples_of({user, mac_.mark(user)});
+}
+
+bool Custody::is_insisted_on(const PlannedBlock& block) const {
+  const UserId user = block.pusch.user;
+  return block.waited > 0 && mac_.is_idle(user, mac_.mark(user)) && marks_.is_safe(user);
+}
+
+std::uint8_t Custody::above_mark(const PlannedBlock& block) const {
+  const Seq above = block.seq - mac_.mark(block.pusch.user);
+  if (above >= Settings::kWindow) return UINT8_MAX;
+  return above > 0 && is_insisted_on(block) ? kInsistedOn : static_cast<std::uint8_t>(above);
 }
 
 bool Custody::has_samples_of(const BlockId& id) {

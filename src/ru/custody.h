@@ -21,6 +21,8 @@ class Custody {
   /// Before one of those goes into the plan. Returns the first slot from which all of the block's attempts
   /// are kept, if earlier ones may have been dropped.
   std::optional<Slot> make_room(const PlannedBlock& block);
+  /// As in its PlanEntry, or protocol::kInsistedOn.
+  std::uint8_t above_mark(const PlannedBlock& block) const;
   /// Whether the samples may be sent.
   bool keep(const PlannedBlock& block, int width, Bytes samples);
   /// Of an attempt in that slot.
@@ -77,6 +79,7 @@ class Custody {
   }
   bool has_acks_above_marks() const;
   bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.pusch.user); }
+  bool is_insisted_on(const PlannedBlock& block) const;
   bool has_samples_of(const protocol::BlockId& id);
   bool has_room(const PlannedBlock& block);
   KeptSamples::Block* kept_of(const PlannedBlock& block) { return kept_.find({block.pusch.user, block.seq}); }

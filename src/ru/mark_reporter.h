@@ -43,6 +43,7 @@ class MarkReporter {
   const Turnover& turnover() const { return turnover_; }
   /// Whether the application has synced every block that is below a mark.
   bool is_all_safe() const { return unsafe_users_ == 0; }
+  bool is_safe(UserId user) const { return !users_[user - first_user_].unsafe; }
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
 

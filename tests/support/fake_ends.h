@@ -100,7 +100,9 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     if (outcome.end != history::End::kAcked) return;
     if (block.seq > mark) acked_above.emplace(block.pusch.user, block.seq);
     if (block.seq == mark) ++mark;
+    if (on_ack) on_ack(block);
   }
+  bool is_idle(UserId user, Seq seq) const override { return idle.contains({user, seq}); }
   bool hears_in_hindsight() const override { return has_hindsight; }
   std::span<const UserId> departures() const override { return departed; }
   void on_vacancy(UserId user, Seq first, Slot /*from*/) override {
@@ -144,6 +146,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
 
   Slot radio_slot = slot_at(kLongAgo);  ///< by the radio's own clock, which refuses earlier ones
   std::function<void(Slot)> before_plan;
+  std::function<void(const ru::PlannedBlock&)> on_ack;
   std::function<void(std::span<const ru::DownlinkSection>)> on_transmit;
   /// May change what a device is about to send.
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
@@ -158,6 +161,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::map<UserId, Seq> begun;
   std::set<std::pair<UserId, Seq>> acked_above;
   std::set<std::pair<UserId, Seq>> given_up;
+  std::set<std::pair<UserId, Seq>> idle;
   std::vector<UserId> givers;
   std::vector<UserId> departed;
   std::size_t planned = 0;

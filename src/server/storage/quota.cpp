@@ -1,10 +1,16 @@
 #include "server/storage/quota.h"
 
+#include "protocol/limit_messages.h"
+
 namespace ranpool::server {
 namespace {
 
 // Once for what is in flight, and once for blocks that the others wait for.
 constexpr std::size_t kReserve = std::size_t{32} << 20;
+// Beyond `held_bytes`, for all the blocks that MACs insist on.
+constexpr std::size_t kForInsisted = kReserve / 8;
+// Time to send a whole window, with retransmissions.
+constexpr Nanos kFavourLasts = millis(1000);
 // The smallest block takes this many times more of the arena than of the disk.
 constexpr std::size_t kMostGrowthOnRestore = 10;
 
@@ -28,7 +34,7 @@ void Quota::grow() {
 
 bool Quota::has_room(const protocol::CopyId& id, std::uint8_t above_mark, const HeldBlocks& held) {
   const std::size_t limit = context_.settings.held_bytes;
-  if (above_mark >= protocol::Settings::kWindow) return false;
+  if (above_mark >= protocol::Settings::kWindow && above_mark != protocol::kInsistedOn) return false;
   // One upper node's absence must not take the others' room.
   if (bytes_ + spool_.held_by_others() < limit / 4 * 3 ||
       bytes_of_upper(id.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
@@ -38,11 +44,23 @@ bool Quota::has_room(const protocol::CopyId& id, std::uint8_t above_mark, const 
   if (context_.planted(protocol::PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
   if (held.find(id) != nullptr) return true;
-  if (above_mark != 0) return false;
+  if (above_mark != 0) return above_mark == protocol::kInsistedOn && has_room_for_insisted(id.user);
   if (at_mark_bytes_ < limit / 4 / context_.settings.shards) return true;
   // That quarter can fill with blocks whose ACKs were lost, while refused ones keep their retries out of the
   // plans. So a block that the upper layers would take at once always gets in: at most one for each user.
   return relayer_.hears_upper_of(id.user) && held.find({id.run, id.user, id.seq - 1}) == nullptr;
+}
+
+// Such a MAC may never offer the block at the mark while this one is refused, and then nothing is ever freed.
+// Many of them could fill any room together. So at last only one user goes on, until its stream moves.
+bool Quota::has_room_for_insisted(UserId user) {
+  if (!relayer_.hears_upper_of(user)) return false;
+  if (bytes_ + spool_.held_by_others() < context_.settings.held_bytes + kForInsisted) return true;
+  if (const Nanos now = context_.steady(context_.now); now >= favoured_until_) {
+    favoured_ = user;
+    favoured_until_ = now + kFavourLasts;
+  }
+  return favoured_ == user;
 }
 
 bool Quota::is_within_share(UserId user) const {
@@ -79,6 +97,7 @@ void Quota::refund(const HeldBlock& block) {
   take_from(bytes_of_upper(block.id.user));
   take_from(bytes_of_site(block.id.user));
   if (block.at_mark) take_from(at_mark_bytes_);
+  if (block.id.user == favoured_) favoured_until_ = kLongAgo;
 }
 
 void Quota::move_site(int site, int from_upper, int to_upper) {

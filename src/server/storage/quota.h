@@ -29,6 +29,7 @@ class Quota {
   void move_site(int site, int from_upper, int to_upper);
 
  private:
+  bool has_room_for_insisted(UserId user);
   bool is_within_share(UserId user) const;
   std::size_t& bytes_of_upper(UserId user);
   std::size_t& bytes_of_site(UserId user) { return bytes_by_site_[context_.settings.site_of_user(user)]; }
@@ -41,6 +42,8 @@ class Quota {
   std::vector<std::size_t> bytes_by_upper_;
   std::vector<std::size_t> bytes_by_site_;
   std::size_t at_mark_bytes_ = 0;
+  UserId favoured_ = 0;
+  Nanos favoured_until_ = kLongAgo;  ///< on the steady clock
 };
 
 }  // namespace ranpool::server
