@@ -196,6 +196,7 @@ bool Log::inherit(const std::function<void(Bytes body)>& visit) {
 }
 
 void Log::check_claim() const {
+  const std::chrono::nanoseconds began = since_boot();
   const auto refuse = [&](std::string_view what) {
     throw ReplacedError(
         fmt::format("the log in {} {}. To go on from what is there now, start this program again",
@@ -212,20 +213,25 @@ void Log::check_claim() const {
     is_own = named && named->read(seal_at_, found) == found.size() &&
              std::ranges::equal(found, seal_for(salt_, seal_at_));
   }
-  if (is_own) return;
-  refuse(Listing(folder_).highest_claim > claim_ ? "has been claimed by another process"
-                                                 : "has been restored or removed");
+  if (!is_own) {
+    refuse(Listing(folder_).highest_claim > claim_ ? "has been claimed by another process"
+                                                   : "has been restored or removed");
+  }
+  std::shift_left(last_checks_.begin(), last_checks_.end(), 1);
+  last_checks_.back() = since_boot() - began;
+  lease_end_ = began + lease();
 }
 
-void Log::check_lease() {
-  const std::chrono::nanoseconds now = since_boot();
-  if (now < lease_end_) return;
-  check_claim();
-  lease_end_ = now + kLease;
+// Over a network a check takes longer than kLease, and each record would wait for one of its own. The
+// quickest counts, so that a pause within a check lengthens no lease.
+std::chrono::nanoseconds Log::lease() const { return kLease + 2 * std::ranges::min(last_checks_); }
+
+void Log::check_lease() const {
+  if (since_boot() >= lease_end_) check_claim();
 }
 
 void Log::outwait_leases() const {
-  if (claim_ > 1) std::this_thread::sleep_for(claimed_at_ + kLease - since_boot());
+  if (claim_ > 1) std::this_thread::sleep_for(claimed_at_ + lease() - since_boot());
 }
 
 // It is synced with the next batch.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <filesystem>
 #include <optional>
@@ -43,9 +44,9 @@ class Log {
   void append(Batch& batch);
   /// Throws ReplacedError if the claim is void.
   void check_claim() const;
-  /// The same, but it looks only once in kLease, and so is cheap enough for each record.
-  void check_lease();
-  /// Returns once each earlier claimant's `check_lease` would throw.
+  /// The same, but it looks only once in a lease, and so is cheap enough for each record.
+  void check_lease() const;
+  /// Returns once each earlier claimant's `check_lease` would throw, unless its storage is much the slower.
   void outwait_leases() const;
   /// Since the last restart.
   std::uint64_t appended() const { return end_ - first_end_; }
@@ -69,6 +70,7 @@ class Log {
   history::File replace(std::string_view kind, const FileHead& head, Bytes frames) const;
   void begin(Batch& batch, std::uint64_t base);
   std::filesystem::path path_of(std::uint64_t claim, std::string_view kind) const;
+  std::chrono::nanoseconds lease() const;
   void seal();
   void remove_earlier();
 
@@ -76,7 +78,8 @@ class Log {
   bool has_twin_;
   std::uint64_t claim_ = 0;
   std::chrono::nanoseconds claimed_at_{};
-  std::chrono::nanoseconds lease_end_{};
+  mutable std::chrono::nanoseconds lease_end_{};
+  mutable std::array<std::chrono::nanoseconds, 4> last_checks_{};  ///< how long they took
   std::uint64_t base_ = 0;
   bool is_alone_ = false;  ///< it has removed all earlier logs but that one
   std::optional<history::File> file_;
