@@ -11,3 +11,5 @@
 **Fix.** By [the rule of confirmed changes](../confirmed-changes.md), server-0 is not ready while the site's roll lacks it. And a draining server no longer gives up on a site after half a second: `Drain::watch_stayers` is deleted. It serves on, and the wait fails with the site's name.
 
 **Test.** `cases.sim-server-rolling-restart-unknown-to-upper` is unmarked and unchanged. Before the fix, 84% and 89% of the simulated site's planned PRBs were refused on its two seeds. `faults.rolling_restart_names_the_site_whose_roll_lacks_a_server` plays it on real processes, with the messages.
+
+**Found later, under `stall.py`.** A stall of the site of some 15 ms of air time brought it back, since the server took the silence for a move. A site that has stayed after it was asked to go must now be silent for about as long, up to the 100 ms after which it counts as down. `custody.ConfirmedRolls.ASiteThatCannotMoveIsNotLeftInItsStall` failed before that. A stall in the drain's first moments still passes for a move, since a site sends no word when it goes.

@@ -1,6 +1,7 @@
 // A server is ready, and its drain is done, only when each site that runs has confirmed the new roll.
 #include "custody/whole_pool.h"
 #include "protocol/roll_messages.h"
+#include "support/open_bug.h"
 
 namespace ranpool::custody {
 namespace {
@@ -24,6 +25,21 @@ class ConfirmedRolls : public WholePool {
     stage.run_for(millis(20));
     send(2);
   }
+  /// The servers still have a third.
+  void leave_the_site_no_other_pair() {
+    stage.passes = [this](const fake::Packet& packet, NodeId to) {
+      const auto concerns = [&](NodeId node) { return to == node || packet.envelope.from == node; };
+      return !concerns(kSite) || (!is_stalled_ && !concerns(NodeId::server(2)));
+    };
+  }
+  void stall_the_site() {
+    is_stalled_ = true;
+    stage.run_for(millis(60));
+    is_stalled_ = false;
+  }
+
+ private:
+  bool is_stalled_ = false;
 };
 
 TEST_F(ConfirmedRolls, ADrainWaitsForASiteThatLacksTheNewRoll) {
@@ -34,6 +50,22 @@ TEST_F(ConfirmedRolls, ADrainWaitsForASiteThatLacksTheNewRoll) {
   cut_off({});
   EXPECT_TRUE(drains_within(millis(30)));
   EXPECT_FALSE(awaits_site());
+}
+
+TEST_F(ConfirmedRolls, ASiteThatCannotMoveIsNotLeftInItsStall) {
+  leave_the_site_no_other_pair();
+  ASSERT_FALSE(drains_within(millis(200)));
+  stall_the_site();
+  EXPECT_FALSE(drains_within(millis(100)));
+  send(2);
+}
+
+TEST_F(ConfirmedRolls, NorIsOneThatStallsAsTheDrainBegins) {
+  const test::OpenBug open("H7202");
+  leave_the_site_no_other_pair();
+  duty().set_leaving(true);
+  stall_the_site();
+  EXPECT_FALSE(drains_within(millis(300)));
 }
 
 TEST_F(ConfirmedRolls, ADrainEndsWhileTheSiteIsDown) {

@@ -111,6 +111,7 @@ void Drain::advance() {
   if (!node::Duty::is_to_leave(order_)) {
     if (step_ != Step::kServing) enter(Step::kServing);
     deaf_.clear();
+    leaving_ticks_ = 0;
     return;
   }
   note_deaf_sites();
@@ -123,7 +124,11 @@ void Drain::advance() {
   // Peers are told only once all shards are handing over.
   if (step_ == Step::kHandingOver && peers_.host().stage() < Liveness::Stage::kRetiring) quiet_ticks_ = 0;
   ++quiet_ticks_;
-  if (step_ == Step::kSheddingSites && quiet_ticks_ > context_.timing.open_slots) enter(Step::kHandingOver);
+  // A site that has stayed long after it was asked to go probably cannot, so its silence may be only a stall.
+  const Slot open = context_.timing.open_slots;
+  const Slot stayed = ++leaving_ticks_ - quiet_ticks_ - open;
+  if (step_ == Step::kSheddingSites && quiet_ticks_ > std::max(open, std::min(stayed, kDeafFor)))
+    enter(Step::kHandingOver);
   if (step_ == Step::kHandingOver && quiet_ticks_ > kNoticeTicks && handover_.advance()) enter(Step::kLeft);
 }
 

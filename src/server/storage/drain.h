@@ -74,6 +74,7 @@ class Drain {
   /// Counted in turns and not by the clock, so that this server's own stall does not pass for quiet.
   node::Duty::Order order_ = 0;
   Slot quiet_ticks_ = 0;
+  Slot leaving_ticks_ = 0;
   std::uint64_t plans_seen_ = 0;
 };
 
