@@ -1,6 +1,6 @@
 # O2007: a site that shares its state cannot start once wrong sizes are put right
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested O2600's fix on the real programs.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `may_be_replaced` judges the whole of `node-state`, which the other node has open.
 
-**Fix.** None was built. The site's own count of ACKs could decide, and its part alone could be laid out anew.
+**Fix.** The site's own count of ACKs decides, and its part alone is laid out anew. The site has its address by then, so its last life is not running.
 
-**Test.** `faults.site_beside_its_upper_node_serves_once_wrong_sizes_are_put_right` is marked.
+**Test.** `faults.site_beside_its_upper_node_serves_once_wrong_sizes_are_put_right` was marked.

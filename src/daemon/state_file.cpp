@@ -55,9 +55,9 @@ struct Found {
   bool released = false;        ///< of use once it has been upgraded
 };
 
-/// Whether any site in it has had an ACK, or any upper node a block. No other has a copy or a cursor.
-bool has_served(const PartTable& table) {
-  for (const NodeId node : table.nodes_with(Part::kCounters)) {
+/// Whether any of these sites has had an ACK, or upper nodes a block. No other has a copy or a cursor.
+bool has_served(const PartTable& table, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
     const std::vector<std::uint8_t> names = table.read(node, Part::kCounterNames);
     const std::vector<std::uint8_t> values = table.read(node, Part::kCounters);
     std::istringstream words(std::string(names.begin(), names.end()));
@@ -72,7 +72,8 @@ bool has_served(const PartTable& table) {
 }
 
 bool may_be_replaced(const live::Descriptor& file) {
-  return !has_served(PartTable(file)) && !is_open_elsewhere(file);
+  const PartTable table(file);
+  return !has_served(table, table.nodes_with(Part::kCounters)) && !is_open_elsewhere(file);
 }
 
 /// The surviving memory that is there was laid out for another configuration.
@@ -83,13 +84,10 @@ bool has_other_size(const PartTable& table, const Role& role, const Need& need) 
          !role.describes_itself(need.node, table.read(need.node, need.part));
 }
 
-/// The first whose node cannot go on from what is there.
-const Need* find_misfit(const PartTable& table, const Role& role, std::span<const Need> needs) {
+/// Whether its node cannot go on from what is there.
+bool is_misfit(const PartTable& table, const Role& role, const Need& need) {
   // An upper node's follows the pool's size, up or down, and what counts of it is with its application.
-  const auto found = std::ranges::find_if(needs, [&](const Need& need) {
-    return has_other_size(table, role, need) && need.node.kind() != NodeKind::kUpper;
-  });
-  return found == needs.end() ? nullptr : &*found;
+  return has_other_size(table, role, need) && need.node.kind() != NodeKind::kUpper;
 }
 
 Found look_at(const fs::path& path, live::WallNanos epoch, const Role& role, std::span<const Need> needs) {
@@ -114,7 +112,9 @@ Found look_at(const fs::path& path, live::WallNanos epoch, const Role& role, std
   if (theirs.format != ours.format)
     throw InputError(path.string() +
                      " is of a later release: run that, or remove the file, which is as a reboot");
-  if (find_misfit(PartTable(file), role, needs) != nullptr && may_be_replaced(file))
+  const PartTable table(file);
+  if (std::ranges::any_of(needs, [&](const Need& need) { return is_misfit(table, role, need); }) &&
+      may_be_replaced(file))
     return {.stale = "a start with other sizes"};
   return {.usable = true};
 }
@@ -132,7 +132,10 @@ std::vector<Need> needs_of(const Role& role, const live::AddressBook& book) {
 // It may hold the last copy of a block, and the configuration may be the mistake.
 void refuse_other_sizes(const PartTable& table, const Role& role, std::span<const Need> needs,
                         const fs::path& path) {
-  if (const Need* misfit = find_misfit(table, role, needs)) {
+  const auto misfit = std::ranges::find_if(needs, [&](const Need& need) {
+    return is_misfit(table, role, need) && has_served(table, {need.node});
+  });
+  if (misfit != needs.end()) {
     throw InputError(fmt::format(
         "{} is of this pool, but {} then had other sizes, or was another program. Put the scenario back, or "
         "stop the nodes that use the file and remove it, which is as a reboot",

@@ -1,6 +1,6 @@
 """A site's state of other sizes is kept if it may have a block's last copy, and only then."""
 
-from harness import FaultTest, Pool, edit, open_bug
+from harness import FaultTest, Pool, edit
 
 WRONG = (r"carriers_per_site: .*", "carriers_per_site: 2")
 
@@ -22,7 +22,6 @@ class WrongSizes(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("O2007")
     def test_site_beside_its_upper_node_serves_once_wrong_sizes_are_put_right(self) -> None:
         pool = self.serving(Pool(dus=True, etcd=True, settings={"pool.dus": "true"}))
         site, file = pool.site, pool.site.folder / "pool.yaml"
@@ -38,7 +37,8 @@ class WrongSizes(FaultTest):
         for node in pool.upper, site:
             pool.stop(node)
             pool.start(node)
-        self.assertTrue(pool.allow_service(1, 20), "the site cannot start with the right file")
+        pool.expect_service()
+        pool.judge()
 
     def test_start_with_wrong_sizes_keeps_the_last_copies(self) -> None:
         pool = self.serving(Pool())
