@@ -85,6 +85,8 @@ struct Turn {
   /// Before the first turn: the mark of the empty storage that waits to take it, and of the one that may.
   std::uint64_t waiting = 0;
   std::uint64_t admitted = 0;
+  /// `ranpool pool advance`: the store has gone back, so it may have forgotten later turns than this one.
+  bool is_restored = false;
 
   /// `ranpool pool init`. It names the mark, so a copy of the store admits no storage that is wiped later.
   /// Returns whether one was waiting.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/warrant_messages.h"
+#include "protocol/ledger_messages.h"
 
 /// The messages by which an upper node learns whether the ledger that it has read is a backup. They begin
 /// datagrams of their own. They change nothing at a server or a site, so they pass between any two starts.
@@ -31,15 +31,18 @@ struct FreedCopies {
 /// site has been told that all of its earlier blocks are safe.
 struct FreedSamples {
   static constexpr std::uint8_t kType = 212;
-  static constexpr std::size_t kEnough = 96;  ///< they fit the smallest datagram
+  static constexpr std::size_t kEnough = 94;  ///< they fit the smallest datagram
   AskFreed asked;
   RunId run = 0;
   Warrant::Number warrant = 0;
   bool has_users = false;  ///< that a ledger gave it
   bool has_age = false;    ///< as in RunStart
   std::uint32_t next = 0;
+  Unserved unserved = {};
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(asked, run, warrant, has_users, has_age, next, length); }
+  constexpr auto fields() {
+    return std::tie(asked, run, warrant, has_users, has_age, next, unserved, length);
+  }
 };
 
 }  // namespace ranpool::protocol

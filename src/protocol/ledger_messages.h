@@ -45,6 +45,10 @@ struct PairNotice {
   constexpr auto fields() { return std::tie(slot, pair, phase, roll, left, warrant); }
 };
 
+/// The site's last runs before this one that ended while they waited for the ledger, and so had no ACK. The
+/// rest are 0. A ledger may have recorded them, and cannot know by itself that its answer never came.
+using Unserved = std::array<RunId, 3>;
+
 /// Site, just before each PairNotice until this boot of the upper node has sent the run anything. The upper
 /// node takes no run for the present one without it.
 struct RunStart {
@@ -56,8 +60,9 @@ struct RunStart {
   bool has_age = false;     ///< as node::Host::memory_age, so it would not serve from older memory
   bool has_strays = false;  ///< or it is fresh, and keeps blocks that may become strays
   bool is_retired = false;  ///< on a shared folder, only the site can know that
+  Unserved unserved = {};
   constexpr auto fields() {
-    return std::tie(upper, folder, least, is_leaving, has_age, has_strays, is_retired);
+    return std::tie(upper, folder, least, is_leaving, has_age, has_strays, is_retired, unserved);
   }
 };
 

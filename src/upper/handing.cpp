@@ -116,12 +116,12 @@ bool Handing::may_follow_end(const Copy& copy) const {
          ledger_.listing(copy.id) == Ledger::Listing::kAbsent && !ledger_.standing(copy.id.user, generation);
 }
 
-void Handing::tell(const protocol::Confirm& confirm, const Holders& holders) {
+void Handing::tell(const protocol::CopyId& id, Calls::Number call, const Holders& holders) {
   for (const NodeId holder : holders) {
     if (!holder) continue;
     RANPOOL_INVARIANT(context_, "a copy is freed only once its entry is synced",
-                      ledger_.listing(confirm.block) == Ledger::Listing::kSynced);
-    servers_.to(holder, ledger_.site()).add(confirm);
+                      ledger_.listing(id) == Ledger::Listing::kSynced);
+    servers_.to(holder, ledger_.site()).add(protocol::Confirm{id, call, ledger_.term()});
   }
 }
 
@@ -132,7 +132,7 @@ void Handing::follow_syncs(const std::function<void(UserId, Seq)>& on_safe) {
     if (call.cursor == 0) {
       confirm(call.id, call.holders);
     } else {
-      tell({call.id, call.call}, call.holders);
+      tell(call.id, call.call, call.holders);
       on_safe(call.id.user, call.cursor);
     }
   }

@@ -47,9 +47,7 @@ class Handing {
   /// Whether the copy may be of a user that went on after this life had given it a settled end.
   bool may_follow_end(const Copy& copy) const;
 
-  void confirm(const protocol::CopyId& id, const Holders& holders) {
-    tell({id, ledger_.call_of(id)}, holders);
-  }
+  void confirm(const protocol::CopyId& id, const Holders& holders) { tell(id, ledger_.call_of(id), holders); }
   /// Once a slot. Calls `on_safe(user, cursor)` for each move of a cursor that has been synced.
   void follow_syncs(const std::function<void(UserId, Seq)>& on_safe);
   /// Whether a gap has been named, or a block has come late, since the last call.
@@ -71,7 +69,7 @@ class Handing {
     Generation highest = 0;
   };
 
-  void tell(const protocol::Confirm& confirm, const Holders& holders);
+  void tell(const protocol::CopyId& id, Calls::Number call, const Holders& holders);
   void confirm_when_synced(const Copy& copy) { unsynced_.push_back({calls_.last(), copy.id, copy.holders}); }
   void on_moved(const Span& span) { unsynced_.push_back({calls_.last(), {0, span.user}, {}, span.next}); }
 

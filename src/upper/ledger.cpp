@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "protocol/tenure_messages.h"
 
 namespace ranpool::upper {
 
@@ -60,7 +59,7 @@ Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<con
     : context_(context),
       calls_(calls),
       site_(site),
-      reader_(protocol::reader_of(context.boot, term)),
+      term_(term),
       first_user_(site * context.settings.users_per_site()),
       most_entries_(room_in(calls.application(), context.settings)),
       head_{.epoch = context.settings.epoch},
@@ -221,8 +220,8 @@ void Ledger::note_accepted() {
 }
 
 void Ledger::sign() {
-  if (writer() == reader_) return;
-  writer_ = {{reader_}, writer_ ? writer_->key : take_key()};
+  if (writer() == reader()) return;
+  writer_ = {{reader()}, writer_ ? writer_->key : take_key()};
   write(writer_->key, writer_->line);
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "protocol/messages.h"
+#include "protocol/tenure_messages.h"
 #include "upper/calls.h"
 #include "upper/share.h"
 #include "upper/span_list.h"
@@ -35,7 +35,8 @@ class Ledger {
 
   int site() const { return site_; }
   /// Tells this reading of it from any other, as protocol::reader_of.
-  Boot reader() const { return reader_; }
+  Boot reader() const { return protocol::reader_of(context_.boot, term_); }
+  node::Term term() const { return term_; }
   UserId first_user() const { return first_user_; }
   UserId end_user() const { return first_user_ + static_cast<UserId>(places_.size()); }
   bool has_place(UserId user) const { return user - first_user_ < places_.size(); }
@@ -194,7 +195,7 @@ class Ledger {
   protocol::Context& context_;
   Calls& calls_;
   int site_;
-  Boot reader_;
+  node::Term term_;
   UserId first_user_;
   std::size_t most_entries_;
   Head head_;

@@ -181,7 +181,7 @@ TEST_F(Runs, AfterARollbackTheRivalOfEachBlockComesLateAndItsUserEnds) {
   for (const Seq seq : {1, 2}) say(protocol::Stray{{run, kUser, seq}});
   pass(millis(4));
   EXPECT_THAT(stage.sent<protocol::Confirm>(kUpper, kSite),
-              ElementsAre(FieldsAre(FieldsAre(run, kUser, 1), 0)));
+              ElementsAre(FieldsAre(FieldsAre(run, kUser, 1), 0, 0)));
   EXPECT_THAT(stage.sent<protocol::Lacking>(kUpper, kSite), ElementsAre(FieldsAre(FieldsAre(run, kUser, 2))));
 }
 

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "protocol/inquiry_messages.h"
 #include "support/stage.h"
 #include "upper/refusal.h"
 
@@ -178,6 +179,34 @@ TEST_F(Heirs, ASickNodeLeavesAHealthyOneInPeaceAndGetsItsSiteOnceItIsWell) {
   EXPECT_EQ(applications[1].claims[0], 2);
   applications[0].broken = {};
   EXPECT_THAT(after(millis(1000)), ElementsAre(2, 1, 1));
+}
+
+// W6000
+TEST_F(Heirs, AServerThatMissedTheReturnOfASiteDoesNotRefuteItsLedger) {
+  start_sites();
+  kill(0);
+  stage.run_for(millis(700));
+  const auto send = [&](Seq seq) {
+    stage.cell(0).add(slot_at(stage.now()) + 4, 1, seq);
+    stage.run_for(millis(15));
+    ASSERT_EQ(stage.cell(0).mark(1), seq + 1);
+  };
+  send(0);
+  const Application* heir = storage.claimants[0];
+  bool hears_questions = false;
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    return to != NodeId::server(0) || !(packet.has(protocol::Tenure::kType) ||
+                                        (!hears_questions && packet.has(protocol::AskFreed::kType)));
+  };
+  // It claims the site, and dies before it has written.
+  start(0);
+  while (storage.claimants[0] == heir) stage.run_for(micros(50));
+  kill(0);
+  stage.run_for(millis(700));
+  ASSERT_EQ(storage.claimants[0], heir);
+  send(1);
+  hears_questions = true;
+  EXPECT_THAT(after(millis(300), Counter::ledgers_behind), ElementsAre(0, 0, 0));
 }
 
 TEST_F(Heirs, ANodeThatFailsWithOneOfItsOwnSitesPassesItOnAndKeepsTheOther) {

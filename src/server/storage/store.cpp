@@ -247,15 +247,18 @@ bool Store::on_confirms(Boot upper, Bytes payload) {
     if (const HeldBlock* block = blocks_.find(confirm.block)) prefetch_to_write(block, sizeof *block);
   });
   return for_each([&](const protocol::Confirm& confirm) {
-    if (HeldBlock* block = blocks_.find(confirm.block)) forget(*block, upper, confirm.call);
+    if (HeldBlock* block = blocks_.find(confirm.block)) forget(*block, upper, confirm);
   });
 }
 
-void Store::forget(HeldBlock& block, Boot upper, std::uint64_t call) {
+void Store::forget(HeldBlock& block, Boot upper, const protocol::Confirm& confirm) {
   pairing_.detach(block);
   quota_.refund(block);
   spool_.forget(block);
-  blocks_.erase(block, protocol::reader_of(upper, relayer_.tenures().of(block.attempt.site).term), call);
+  const node::Term term = context_.planted(protocol::PlantedBug::kGuessTerm)
+                              ? relayer_.tenures().of(block.attempt.site).term
+                              : confirm.term;
+  blocks_.erase(block, protocol::reader_of(upper, term), confirm.call);
 }
 
 bool Store::on_tenure(NodeId from, const protocol::Tenure& tenure) {

@@ -76,7 +76,7 @@ class Store {
   HeldBlock* restore(const protocol::Copy& copy, Bytes bytes);
   /// `is_awaited` is as in Quota::fits.
   HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
-  void forget(HeldBlock& block, Boot upper, std::uint64_t call);
+  void forget(HeldBlock& block, Boot upper, const protocol::Confirm& confirm);
   void acknowledge(HeldBlock& block, Warrants::Number least = 0);
   void send_receipt(const protocol::CopyId& id, int site, NodeId to);
   /// The word has passed the gate.
