@@ -83,6 +83,7 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
       if (turn.contains("warrant")) its.warrant = number(turn, "warrant");
       if (turn.contains("waiting_storage")) its.waiting = id_of(turn.at("waiting_storage"));
       if (turn.contains("admitted_storage")) its.admitted = id_of(turn.at("admitted_storage"));
+      its.is_restored = turn.value("restored", false);
       if (!turn.contains("term")) continue;
       its.holder = {node_named(turn.at("upper")).index(), id_of(turn.at("boot")), number(turn, "term")};
       if (its.holder.upper >= settings.uppers)
@@ -113,13 +114,14 @@ node::Starts TurnBook::starts() const {
   return all;
 }
 
-void TurnBook::outrank_starts(int count, std::chrono::seconds pool_age) {
+void TurnBook::end_proofs(int count, std::chrono::seconds pool_age) {
   // A life counts the seconds of the pool's age by its host's clock, and a few more for each quick restart.
   constexpr std::int64_t kLead = 86'400;
   for (int server = 0; server < count; ++server) {
     node::Start& start = servers[server].start;
     start = {.life = static_cast<Life>(std::max<std::int64_t>(start.life, pool_age.count()) + kLead)};
   }
+  for (auto& [site, turn] : turns) turn.is_restored = turn.number != 0;
 }
 
 std::string TurnBook::json(const protocol::Settings& settings) const {
@@ -139,6 +141,7 @@ std::string TurnBook::json(const protocol::Settings& settings) const {
     if (turn.warrant != 0) entry["warrant"] = turn.warrant;
     if (turn.waiting != 0) entry["waiting_storage"] = text_of_id(turn.waiting);
     if (turn.admitted != 0) entry["admitted_storage"] = text_of_id(turn.admitted);
+    if (turn.is_restored) entry["restored"] = true;
     if (turn.holder.term == 0) continue;
     entry["upper"] = NodeId::upper(turn.holder.upper).name();
     entry["boot"] = text_of_id(turn.holder.boot);

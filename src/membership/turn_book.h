@@ -12,7 +12,7 @@ namespace ranpool::membership {
 /// Which ledger and which folder has each place. It lies beside the map, since it changes with every start of
 /// a site, and every node reads every change of the map.
 struct TurnBook {
-  /// Only that server writes it, and `outrank_starts`.
+  /// Only that server writes it, and `end_proofs`.
   struct Server {
     node::Start start;
     Life repaid_in = 0;  ///< rises with each entry, so that a server that crashes in a loop writes seldom
@@ -40,8 +40,9 @@ struct TurnBook {
   }
   node::Starts starts() const;
   /// `ranpool pool advance`. The store may have forgotten a start, so none that runs now is a witness any
-  /// more: each must take a new life. `pool_age` is in wall time.
-  void outrank_starts(int count, std::chrono::seconds pool_age);
+  /// more: each must take a new life. Nor does a turn show any more that its ledger is the latest. `pool_age`
+  /// is in wall time.
+  void end_proofs(int count, std::chrono::seconds pool_age);
   bool operator==(const TurnBook&) const = default;
 
   node::Turns::BySite turns;

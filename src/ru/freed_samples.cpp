@@ -35,7 +35,8 @@ bool tell_freed_samples(protocol::Context& context, const Mac& mac, KeptSamples&
                        run.warrant(),
                        has_users,
                        context.host.memory_age() != nullptr,
-                       has_users ? asked.first : places};
+                       has_users ? asked.first : places,
+                       run.unserved()};
     std::vector<BlockId> ends;
     for (; freed.next < places && ends.size() < FreedSamples::kEnough; ++freed.next) {
       const UserId user = asked.site * places + freed.next;

@@ -68,6 +68,13 @@ class KeptMemory {
   void forget_age() {
     if (age_ != nullptr) *age_ = 0;
   }
+  /// As protocol::Unserved, the latest first. The host's word names the latest too, until it serves, so
+  /// memory that was put back from before then has none.
+  std::array<RunId, 3> unserved() const;
+  void note_unserved(RunId run);
+  void forget_unserved() {
+    if (age_ != nullptr) *age_ &= kAgeBits;
+  }
   /// As in protocol::Warrant. It serves only with a roll, and is odd in memory that may not be the latest
   /// to have had it.
   std::uint32_t warrant() const { return header_.warrant; }
@@ -85,7 +92,7 @@ class KeptMemory {
   struct alignas(64) Header {
     std::atomic<std::uint32_t> has_users;
     std::atomic<std::uint32_t> pages_touched;
-    std::array<std::uint64_t, 3> retired;  ///< releases before 0.7.0 wrote here, and left the rest zero
+    std::array<RunId, 3> unserved;  ///< releases before 0.7.0 wrote other things here, and left the rest zero
     std::atomic<std::uint64_t> signature;
     std::atomic<std::uint32_t> pages;  ///< 0 in their layout, in which rolls and origins follow the pages
     std::atomic<std::uint32_t> roll;   ///< which of the two, from 1
@@ -113,7 +120,10 @@ class KeptMemory {
   static std::size_t book_bytes(const protocol::Settings& settings);
   void find_parts(const protocol::Settings& settings, MutableBytes memory);
 
+  // The host's word has the age, a bit which says so, and the top bits of a run that has not served.
   static constexpr std::uint64_t kHasAge = std::uint64_t{1} << 32;
+  static constexpr std::uint64_t kAgeBits = 2 * kHasAge - 1;
+  static std::uint64_t tag_of(RunId run);
 
   Header& header_;
   std::atomic<std::uint64_t>* age_ = nullptr;

@@ -278,12 +278,13 @@ void MarkReporter::report(Slot slot, protocol::Pair pair) {
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   news_ = false;
   if (judged_pauses_ < pauses_) outbox_.add(protocol::Pauses{pauses_});
+  if (!is_named_ && upper_ != 0) run_.on_asking();
   if (!is_named_)
     outbox_.add(protocol::RunStart{
         upper_, context_.host.folder_id(), run_.least_generation(),
         context_.host.duty(context_.self).is_leaving(), context_.host.memory_age() != nullptr,
         run_.phase() == Run::Phase::kFresh ? !kept_.is_empty() : kept_.has_strays(),
-        context_.host.known_map().is_retired(context_.self, context_.host.folder_id())});
+        context_.host.known_map().is_retired(context_.self, context_.host.folder_id()), run_.unserved()});
   notice_ = {slot, pair, run_.phase(), roll_.echo(), 0, run_.warrant()};
   // The duty follows the map, so it is read second.
   const node::MapVersion version = context_.host.known_map().version();

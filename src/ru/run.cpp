@@ -28,6 +28,7 @@ void Run::begin() {
   set_phase(!memory_.has_users()     ? Phase::kFresh
             : memory_.roll().empty() ? Phase::kWaiting
                                      : Phase::kServing);
+  unserved_ = memory_.unserved();
   for (UserId place = 0; place < users_.size(); ++place) {
     const UserId user = first_user_ + place;
     const RunId origin = memory_.origin(place, generation_of(mac_.mark(user)));
@@ -38,6 +39,7 @@ void Run::begin() {
 
 void Run::set_phase(Phase phase) {
   phase_ = phase;
+  if (phase == Phase::kServing) memory_.forget_unserved();
   context_.counters.set(node::Counter::joining, phase == Phase::kServing ? 0 : 1);
 }
 
@@ -65,6 +67,10 @@ void Run::attach(const protocol::BlockId& first) {
   const UserId place = first.user - first_user_;
   memory_.set_origin(place, generation_of(mac_.mark(first.user)), generation_of(first.seq), id_);
   users_[place] = {id_, 0};
+}
+
+void Run::on_asking() {
+  if (phase_ != Phase::kServing) memory_.note_unserved(id_);
 }
 
 void Run::on_recorded(const protocol::Recorded& recorded) {

@@ -30,6 +30,7 @@ class Run {
   std::optional<protocol::Warrant> warrant_to_show() const;
   /// As in RunStart.
   Generation least_generation() const;
+  const protocol::Unserved& unserved() const { return unserved_; }
   /// The user's mark, as the ledger needs it.
   protocol::Splice splice(UserId user) const;
   protocol::Origin origin(const protocol::BlockId& block) const {
@@ -41,6 +42,8 @@ class Run {
   void on_passed(const protocol::BlockId& end) { users_[end.user - first_user_].passed = end.seq; }
   /// Just before the MAC takes a new user, whose blocks start with this one.
   void attach(const protocol::BlockId& first);
+  /// Before each RunStart that a ledger could take.
+  void on_asking();
   /// A fresh run has attached all of its users by now.
   void on_recorded(const protocol::Recorded& recorded);
   void serve();
@@ -70,6 +73,7 @@ class Run {
   std::vector<User> users_;
   std::uint64_t renewals_ = 0;
   RunId id_ = 0;
+  protocol::Unserved unserved_ = {};
   Phase phase_ = Phase::kFresh;
   bool is_recorded_ = false;
   bool is_sealed_ = false;

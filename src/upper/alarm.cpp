@@ -73,9 +73,14 @@ void Alarm::on_copy(const Copy& copy) {
   on_runs();
 }
 
-bool Alarm::are_unsettled_its_forebears() const {
+bool Alarm::are_unsettled_its_forebears(const Run* since) const {
+  // An odd number is no warrant, and says nothing of when a run's memory was copied.
+  const auto came_before = [&](const Run& run) {
+    return since != nullptr && run.order < since->order && run.warrant % 2 == 0 && since->warrant % 2 == 0 &&
+           run.warrant < since->warrant;
+  };
   const auto is_rival = [&](const Run& run) {
-    return !run.is_settled && (run.id == 0 || run.warrant != warrantor_.number());
+    return !run.is_settled && (run.id == 0 || (run.warrant != warrantor_.number() && !came_before(run)));
   };
   return !is_behind() &&
          (are_earlier_settled_ || (warrantor_.is_held() && std::ranges::none_of(ledger_.runs(), is_rival)));
@@ -94,6 +99,18 @@ void Alarm::settle_earlier() {
     ledger_.set_run(run);
   }
   are_earlier_settled_ = true;
+}
+
+bool Alarm::settle_unserved(const protocol::Unserved& runs) {
+  const RunId present = ledger_.head().present;
+  bool has_settled = false;
+  for (Run run : ledger_.runs()) {
+    if (run.is_settled || run.id == 0 || run.id == present || std::ranges::count(runs, run.id) == 0) continue;
+    own_word_.on_skip(present, 0);
+    run.is_settled = has_settled = true;
+    ledger_.set_run(run);
+  }
+  return has_settled;
 }
 
 bool Alarm::has_gone_silent(Slot silence) const {
@@ -302,6 +319,8 @@ void Alarm::count_time(Slot silence) {
 }
 
 void Alarm::on_unproven_ledger(const Witnesses& servers) {
+  if (const Run* unknown = ledger_.run(0); are_earlier_settled_ && unknown != nullptr && !unknown->is_settled)
+    on_runs();
   // The inquiry's wait has been that of the runs too.
   silent_for_ = unsettled_for_ = kPageAfter;
   unproven_for_ = Witnesses::kSilent + kSlotsPerLook;

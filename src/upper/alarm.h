@@ -26,9 +26,11 @@ class Alarm {
   /// After a change of the ledger's runs, or of which one is present.
   void on_runs();
   /// Whether all unsettled runs had the present run's warrant, which passes only from a run to the next in
-  /// one memory.
-  bool are_unsettled_its_forebears() const;
+  /// one memory. Those that came before `since`, under an earlier warrant, do not count.
+  bool are_unsettled_its_forebears(const Run* since = nullptr) const;
   void settle_earlier();
+  /// On the present run's word, so it is called once the ledger has that one. Returns whether any was not.
+  bool settle_unserved(const protocol::Unserved& runs);
   /// Whether no server has heard the site either, in this silence. If that is not known, it asks them.
   bool ask_whether_gone(Slot silence);
   /// Before the places get a copy of a run that has no warrant.

@@ -39,6 +39,11 @@ class Handing {
   void deliver(const Copy& copy, bool is_marked);
   /// One that never will be. It comes late, unless the application has had that very block.
   void pass(const Copy& copy, bool is_marked);
+  /// One that the ledger lists only for now.
+  void list_for_good(const Copy& copy) {
+    ledger_.list_for_good(copy.id);
+    confirm_when_synced(copy);
+  }
   /// For a span that no call of the application's carries.
   void note(const Span& span) { ledger_.note(span); }
   void give_up(const Span& span);

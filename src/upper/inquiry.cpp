@@ -18,6 +18,8 @@ constexpr Slot kLongestPause = slot_at(millis(250));
 // While the node waits for the answer.
 constexpr Slot kLongestOpenPause = slot_at(millis(20));
 constexpr Slot kDoubtToPage = kPageAfter / kUnitOfDoubt;
+// No witness has this in place of its boot.
+constexpr BootTag kManyBoots = kDrained;
 
 }  // namespace
 
@@ -58,11 +60,30 @@ bool Inquiry::has_all_below(const protocol::BlockId& end) const {
   return !standing || standing->cursor >= end.seq;
 }
 
-bool Inquiry::speaks_for_all(const protocol::FreedSamples& site) const {
+bool Inquiry::is_closed() const { return std::ranges::all_of(ledger_.runs(), &Run::is_settled); }
+
+bool Inquiry::follows_a_restore() const {
+  const node::Turn stored = context_.host.turns().stored(ledger_.site()).value_or(node::Turn{});
+  return stored.is_restored || stored.adoption.ledgers.contains(context_.self.index());
+}
+
+bool Inquiry::has_sites_proof() const {
+  if (!site_.last) return false;
+  const protocol::FreedSamples& site = *site_.last;
   const bool is_heir = site.has_users && site.has_age;
+  // Without the store, only a memory that goes on from the ledger's last run shows that no later one served.
+  if (is_closed() && follows_a_restore())
+    return site.run == ledger_.head().present || (is_heir && site.warrant == (ledger_.head().warrant & ~1U));
   return std::ranges::all_of(ledger_.runs(), [&](const Run& run) {
-    return run.is_settled || run.id == site.run || (is_heir && run.id != 0 && run.warrant == site.warrant);
+    const bool is_known =
+        std::ranges::count(site.unserved, run.id) > 0 || (is_heir && run.warrant == site.warrant);
+    return run.is_settled || run.id == site.run || (run.id != 0 && is_known);
   });
+}
+
+std::optional<Witnesses> Inquiry::take_doubt() {
+  if (doubt_ && (is_closed() || has_sites_proof())) doubt_.reset();
+  return std::exchange(doubt_, std::nullopt);
 }
 
 Witnesses Inquiry::witnesses() const {
@@ -102,9 +123,7 @@ void Inquiry::judge() {
   Witnesses servers = witnesses();
   const bool has_all = has_all_servers();
   const bool has_waited = has_all || ticks_ - answered_at_ > (answered_at_ == 0 ? kPatience : kAfterAnAnswer);
-  // The store is the proof for a ledger with no open run, since no new one serves before its turn.
-  const bool is_closed = has_waited && std::ranges::all_of(ledger_.runs(), &Run::is_settled);
-  if (servers.are_enough() || is_closed) {
+  if (servers.are_enough() || has_sites_proof() || (has_waited && is_closed() && !follows_a_restore())) {
     result_ = Result::kPassed;
     return;
   }
@@ -120,6 +139,8 @@ void Inquiry::judge() {
   if (is_hopeless || is_overdue) {
     result_ = Result::kPassed;
     doubt_ = std::move(servers);
+    // Before the turn that ends the store's word of the restore, so that the page outlasts this life.
+    if (is_closed()) ledger_.doubt_unknown_runs();
   } else if (has_all && !site_.is_asked) {
     ask_site();
   }
@@ -167,7 +188,9 @@ bool Inquiry::on_answer(const node::Envelope& from, const protocol::FreedCopies&
     refute(from.from);
     return true;
   }
-  servers_[index] = {Boots::tag_of(from), answer.next};
+  // Two hosts may share its address, and neither has then answered for all places.
+  const bool is_one_boot = answer.asked.first == 0 || servers_[index].heard == Boots::tag_of(from);
+  servers_[index] = {is_one_boot ? Boots::tag_of(from) : kManyBoots, answer.next};
   answered_at_ = ticks_;
   owes_answer(index) ? links_.ask(index, question(answer.next)) : judge();
   return true;
@@ -198,7 +221,7 @@ bool Inquiry::on_answer(const node::Envelope& from, const protocol::FreedSamples
     return true;
   }
   site_.next = lacks_any ? places() : answer.next;
-  if (site_.next == places() && !lacks_any && speaks_for_all(answer)) result_ = Result::kPassed;
+  if (site_.next == places() && !lacks_any) site_.last = answer;
   ask_site();
   judge();
   return true;

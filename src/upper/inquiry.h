@@ -33,12 +33,13 @@ class InquiryLinks {
 };
 
 /// Shows that a ledger is no backup from within its last turn. Its last writer had a copy freed only once the
-/// ledger listed it, so a ledger that lacks one has gone back. It takes the proof of either of these:
+/// ledger listed it, so a ledger that lacks one has gone back. It takes the proof of any of these:
 ///
 /// - Enough Witnesses, since each copy had two holders.
 /// - The site, if its memory has that of every unsettled run, since each block had a third copy there.
+/// - The store, if no run is unsettled, since no new one serves before its turn. A restore ends that proof.
 ///
-/// With neither, the node pages before it goes on. Silent servers are then asked on, and what they say is
+/// With none, the node pages before it goes on. Silent servers are then asked on, and what they say is
 /// judged by the ledger as it was read, so that no block which comes again hides the loss of earlier ones.
 class Inquiry {
  public:
@@ -49,8 +50,9 @@ class Inquiry {
   Inquiry(protocol::Context& context, Ledger& ledger, const Boots& boots, InquiryLinks& links);
 
   Result result() const { return result_; }
-  /// The servers as it found them, once. The caller pages before the application resumes.
-  std::optional<Witnesses> take_doubt() { return std::exchange(doubt_, std::nullopt); }
+  /// The servers as it found them, once. The caller pages before the application resumes. There is none if an
+  /// `accept` has since settled the very runs that lacked a proof.
+  std::optional<Witnesses> take_doubt();
   /// Once a slot.
   void tick();
   /// For a protocol::FreedCopies of a server, and a protocol::FreedSamples of the site. These return whether
@@ -68,7 +70,8 @@ class Inquiry {
   struct Site {
     bool is_asked = false;
     RunId run = 0;
-    std::uint32_t next = 0;  ///< the same
+    std::uint32_t next = 0;                      ///< the same
+    std::optional<protocol::FreedSamples> last;  ///< its last page, if the ledger lacks nothing of any
   };
 
   std::uint32_t places() const { return ledger_.end_user() - ledger_.first_user(); }
@@ -79,7 +82,10 @@ class Inquiry {
   void ask_site();
   bool had(const protocol::CopyId& copy) const;
   bool has_all_below(const protocol::BlockId& end) const;
-  bool speaks_for_all(const protocol::FreedSamples& site) const;
+  bool is_closed() const;
+  /// Whether the operator has said that the store, or this node's storage, has gone back.
+  bool follows_a_restore() const;
+  bool has_sites_proof() const;
   Witnesses witnesses() const;
   void judge();
   void refute(NodeId by);

@@ -263,6 +263,12 @@ std::vector<Run> Ledger::runs() const {
   return all;
 }
 
+// To settle this doubt proves nothing of an earlier one that was only accepted.
+void Ledger::doubt_unknown_runs() {
+  const Run* earlier = run(0);
+  set_run({.waived_below = earlier == nullptr ? 0 : earlier->waived_below});
+}
+
 void Ledger::set_run(Run run) {
   auto found = runs_.find(run.id);
   if (found == runs_.end()) {
@@ -412,10 +418,24 @@ Ledger::Listing Ledger::listing(const protocol::CopyId& copy) const {
   if (copy.run == 0 && copy.seq < place(copy.user).trusted) return Listing::kSynced;
   Listing best = Listing::kAbsent;
   for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Span& span, Key key) {
-    if (span.lists(copy.run, copy.seq))
+    if (!span.lists(copy.run, copy.seq)) return;
+    if (span.kind == Kind::kIdle && !context_.planted(PlantedBug::kForgetConfirmed)) {
+      best = std::max(best, Listing::kForNow);
+    } else {
       best = std::max(best, copy.seq < synced_[key].next ? Listing::kSynced : Listing::kUnsynced);
+    }
   });
   return best;
+}
+
+void Ledger::list_for_good(const protocol::CopyId& copy) {
+  for (auto& [span, key, reach] : place(copy.user).ranges.items()) {
+    if (span.kind != Kind::kIdle || !span.lists(copy.run, copy.seq)) continue;
+    span.kind = Kind::kVoid;
+    synced_[key] = {calls_.last() + 1, 0};
+    write(key, span);
+    unsynced_.push_back({calls_.last(), key, span.next});
+  }
 }
 
 bool Ledger::is_unacked(const protocol::CopyId& copy) const {

@@ -70,6 +70,8 @@ class Ledger {
   /// is behind. `slot` is that of the user's block.
   void expect_run(RunId id, Slot slot);
   std::vector<Run> runs() const;
+  /// There may have been runs that it knows nothing of. Run 0 stands for them.
+  void doubt_unknown_runs();
 
   /// The site is drained. If it has had no run since its cursors were imported, the application has all that
   /// is below them, so the copies that spools bring back need not be handed over.
@@ -97,8 +99,12 @@ class Ledger {
   /// Once a slot.
   void follow_syncs();
 
-  enum class Listing : std::uint8_t { kAbsent, kUnsynced, kSynced };
+  /// Only kSynced allows a Confirm, and it lasts. kForNow is by a Span::Kind::kIdle, which may be folded
+  /// away.
+  enum class Listing : std::uint8_t { kAbsent, kForNow, kUnsynced, kSynced };
   Listing listing(const protocol::CopyId& copy) const;
+  /// For one that is listed for now.
+  void list_for_good(const protocol::CopyId& copy);
   /// Whether a Span::Kind::kUnacked lists it.
   bool is_unacked(const protocol::CopyId& copy) const;
   /// The call that listed a synced copy, if that was in this life and the copy is the last of its span.

@@ -76,7 +76,9 @@ struct Span {
     kFloor,     ///< up to 0.7.1, copies below `next` may have been forgotten. It lists run 0's below `first`
     kForgone,   ///< a server has freed that copy, which the ledger lacks and has paged for. It lists nothing
     kUnacked,   ///< lists the run's copies beyond its last mark, of a user that others may have served on
-    kIdle,  ///< as kVoid, of an earlier run's user that left without a block. The next such end replaces it
+    /// As kVoid, of an earlier run's user that left without a block. The next such end replaces it, so it
+    /// becomes a kVoid before a copy is confirmed on its word.
+    kIdle,
   };
   Kind kind = Kind::kTaken;
   UserId user = 0;

@@ -99,8 +99,10 @@ Places::Reply Places::on_copy(const Copy& copy) {
   const Name name{id.user, generation_of(id.seq)};
   Stream* stream = find(name);
   if (stream != nullptr && stream->add_holders(id, copy.holders)) return Reply::kNothing;
-  if (const Ledger::Listing listing = ledger_.listing(id); listing != Ledger::Listing::kAbsent)
+  if (const Ledger::Listing listing = ledger_.listing(id); listing != Ledger::Listing::kAbsent) {
+    if (listing == Ledger::Listing::kForNow) handing_.list_for_good(copy);
     return listing == Ledger::Listing::kSynced ? Reply::kConfirm : Reply::kNothing;
+  }
   if (copy.bytes.empty()) return Reply::kLacking;
   if (!protocol::block_check_passes(id.user, id.seq, copy.bytes) &&
       !context_.planted(PlantedBug::kSkipBlockCheck))

@@ -64,18 +64,20 @@ void Renewer::list_sites(Nanos now) {
 
 void Renewer::tick() {
   const Nanos now = context_.steady(context_.now);
+  started_ = std::min(started_, now);
   sites_.swap(last_sites_);
   list_sites(now);
+  // Leases end by the clock, and a loaded node skips ticks.
+  const Slot slot = slot_at(now - started_);
   const bool has_new_sites = !std::ranges::includes(last_sites_, sites_);
   for (int server = 0; server < std::ssize(servers_); ++server) {
     Server& its = servers_[server];
     if (has_new_sites) its.hurry();
     // A spare may have no address.
-    if (boots_.now() < its.due || its.boot == 0 || (boots_.is_idle(server) && now > its.heard + kSilence))
-      continue;
+    if (slot < its.due || its.boot == 0 || (boots_.is_idle(server) && now > its.heard + kSilence)) continue;
     its.gap = std::clamp(2 * its.gap, kShortestGap, kPeriod);
     // In a pool at rest the servers take turns, so that no slot's downlink waits for all of them.
-    its.due = boots_.now() + (its.gap < kPeriod ? its.gap : kPeriod - (boots_.now() + server) % kPeriod);
+    its.due = slot + (its.gap < kPeriod ? its.gap : kPeriod - (slot + server) % kPeriod);
     for (const std::uint16_t site : sites_) links_.to(NodeId::server(server), site).add(Renewal{site});
   }
 }

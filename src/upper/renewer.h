@@ -27,7 +27,7 @@ class Renewer {
   struct Server {
     Nanos heard = kLongAgo;
     BootTag boot = 0;
-    Slot due = 0;  ///< as Boots::now
+    Slot due = 0;  ///< in slots since the first tick
     Slot gap = 0;
     void hurry() { due = gap = 0; }
   };
@@ -46,6 +46,7 @@ class Renewer {
   std::vector<std::uint16_t> last_sites_;
   std::uint64_t awaited_read_ = 0;  ///< as Turns::answered, and 0 for none
   std::uint64_t answered_ = 0;
+  Nanos started_ = kNever;
   Nanos asked_ = kLongAgo;
   Nanos read_ = kLongAgo;                 ///< when the last read that was answered had been asked for
   std::map<int, node::Term> read_terms_;  ///< by site, as of that read

@@ -21,12 +21,6 @@ constexpr Slot kServersPatience = slot_at(millis(15));
 // For a turn and a census. Servers that stay away must not stop the cells, and the ledger pages anyway.
 constexpr Slot kToLearnLostUsers = slot_at(millis(500));
 
-/// Run 0 stands for them. To settle this doubt proves nothing of an earlier one that was only accepted.
-void doubt_unknown_runs(Ledger& ledger) {
-  const Run* earlier = ledger.run(0);
-  ledger.set_run({.waived_below = earlier == nullptr ? 0 : earlier->waived_below});
-}
-
 }  // namespace
 
 SiteLink::SiteLink(const Shared& shared, int site, node::Term term, Pair pair, std::span<const Entry> entries)
@@ -219,7 +213,7 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   // It was taken for dead, or its tail was accepted, and it may acknowledge more.
   if (!is_sealed(run()) && notice.phase == Phase::kServing &&
       (!is_present() || ledger_.run(run())->is_settled || ledger_.run(run())->is_accepted))
-    record(run(), 0, notice);
+    record(run(), {}, notice);
   // Whoever has the warrant, it is not this one, and only the present run may be served.
   const bool lacks_warrant = notice.phase == Phase::kServing && notice.warrant != warrantor_.number();
   if (is_retired_ || lacks_warrant) warrantor_.withdraw();
@@ -259,9 +253,10 @@ void SiteLink::on_echo(const RollEcho& echo) {
 
 bool SiteLink::has_last_word(RunId origin) const {
   if (!warrantor_.is_held()) return is_sealed(run()) && alarm_.are_earlier_settled();
-  // No other host can have a user that attached under this warrant.
+  // No other host can have a user that attached under this warrant, nor can a run from before the user's.
   const Run* first = ledger_.run(origin);
-  return (first != nullptr && first->warrant == warrantor_.number()) || alarm_.are_unsettled_its_forebears();
+  return (first != nullptr && first->warrant == warrantor_.number()) ||
+         alarm_.are_unsettled_its_forebears(first);
 }
 
 void SiteLink::answer(Phase phase) {
@@ -318,15 +313,16 @@ void SiteLink::on_start(RunId run, const RunStart& start, const PairNotice& noti
   if (is_known) {
     // It takes Recorded as the word that the application knows its users.
     if (phase == Phase::kFresh) places_.announce_all(ledger_.head().base);
+    if (alarm_.settle_unserved(start.unserved)) alarm_.on_runs();
     roll_.on_run(false);
   } else if (is_new) {
-    record(run, start.least, notice);
+    record(run, start, notice);
   }
   // One that was given up starts over again and again, and would never let its orphans end.
   if (start.has_strays && !is_retired_ && !is_out()) places_.expect_strays();
 }
 
-void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
+void SiteLink::record(RunId run, const RunStart& start, const PairNotice& notice) {
   const Phase phase = notice.phase;
   const bool has_last_warrant = warrantor_.was_issued_last(notice.warrant);
   const bool is_blank = ledger_.is_blank() && ledger_.head().behind == Head::Behind::kNo;
@@ -339,15 +335,15 @@ void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
   }
   Generation base = ledger_.head().base;
   if (phase == Phase::kFresh && !context_.planted(PlantedBug::kReuseNumbers))
-    base = is_blank && least == 0 && !places_.has_users() ? 0 : places_.orphan_all(least);
+    base = is_blank && start.least == 0 && !places_.has_users() ? 0 : places_.orphan_all(start.least);
   // Two hosts take turns at the address, so a settled run may have served again unheard. This one's return
   // does not answer for that, nor for the users that its removal took, and run 0 stands for it until the
   // servers have.
   const RunId last = ledger_.head().present;
   if (ledger_.run(run) != nullptr && last != run && (last != 0 || !ledger_.run(run)->is_settled))
-    doubt_unknown_runs(ledger_);
+    ledger_.doubt_unknown_runs();
   // So it does for whichever runs had users before a ledger's first.
-  if (ledger_.is_blank() && places_.has_orphans()) doubt_unknown_runs(ledger_);
+  if (ledger_.is_blank() && places_.has_orphans()) ledger_.doubt_unknown_runs();
   const Run* known = ledger_.run(run);
   const Warrant::Number warrant = phase != Phase::kServing ? warrantor_.number()
                                   : has_last_warrant       ? notice.warrant
@@ -357,6 +353,7 @@ void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
   if (std::exchange(head.present, run) != run) places_.on_run();
   head.base = base;
   ledger_.set_head(head);
+  alarm_.settle_unserved(start.unserved);
   alarm_.on_runs();
   roll_.on_run(phase != Phase::kServing && alarm_.are_earlier_settled());
   if (phase == Phase::kFresh) places_.attach_all(base);
@@ -366,7 +363,9 @@ void SiteLink::record(RunId run, Generation least, const PairNotice& notice) {
 
 void SiteLink::on_seal() {
   if (is_sealed(run()) || !places_.has_all_marked()) return;
-  ledger_.set_run({run(), ledger_.run(run())->order, true, true});
+  const Run& open = *ledger_.run(run());
+  ledger_.set_run(
+      {.id = run(), .order = open.order, .is_sealed = true, .is_settled = true, .warrant = open.warrant});
   recorded_by_ = calls_.last();
 }
 
@@ -378,7 +377,7 @@ void SiteLink::on_stray(const CopyId& block, RunOutbox& outbox) {
 
 void SiteLink::give_up_present(Generation least) {
   // No run of this ledger has these users, so another ledger may be serving them.
-  if (ledger_.head().present == 0) doubt_unknown_runs(ledger_);
+  if (ledger_.head().present == 0) ledger_.doubt_unknown_runs();
   warrantor_.withdraw();
   warrantor_.store_again();
   const Generation base = places_.orphan_all(least);

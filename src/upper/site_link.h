@@ -82,7 +82,7 @@ class SiteLink {
   bool on_report(std::uint8_t type, Bytes payload);
   bool on_notice(const Reading& reading, const protocol::PairNotice& notice);
   void on_start(RunId run, const protocol::RunStart& start, const protocol::PairNotice& notice);
-  void record(RunId run, Generation least, const protocol::PairNotice& notice);
+  void record(RunId run, const protocol::RunStart& start, const protocol::PairNotice& notice);
   /// That one was given up for this, and may have ended them without their site's knowing.
   bool has_users_of_another_ledger(const protocol::PairNotice& notice) const;
   /// Whether the present run's memory has every unsettled run's ACKs and third copies.

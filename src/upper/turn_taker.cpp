@@ -129,7 +129,8 @@ node::PageNames TurnTaker::tick(const Pages& pages) {
   const node::PageNames accepted = stored->value == current_ ? stored->accepted : node::PageNames{};
   if (accepted != node::PageNames{}) current_ = 0;
   // A new turn ends each word, also an adoption that this ledger has no need of.
-  if (!is_taken || is_wanted_ || accepted != node::PageNames{} || stored->adoption.id != 0) {
+  if (!is_taken || is_wanted_ || accepted != node::PageNames{} || stored->adoption.id != 0 ||
+      stored->is_restored) {
     propose(*stored, is_latest(*stored));
   } else {
     publish(*stored);

@@ -84,6 +84,18 @@ TEST_F(Leases, AreRenewedByAnUpperNodeThatHasNothingToSend) {
   EXPECT_TRUE(always_gets_acks(false));
 }
 
+// W8103
+TEST_F(Leases, AreRenewedByAnUpperNodeThatRunsInFewOfItsSlots) {
+  stage.has_store = false;
+  Nanos last_ack = stage.now();
+  for (const Nanos end = stage.now() + 4 * protocol::Warrant::kLease; stage.now() < end;) {
+    stage.stall(kUpper, stage.now() + millis(10) - micros(100));
+    // So slow a node rightly limits its sites' uplink.
+    if (gets_an_ack()) last_ack = stage.now();
+    ASSERT_LT(stage.now() - last_ack, millis(300));
+  }
+}
+
 TEST_F(Leases, AreRenewedByTheStoreAlone) {
   stage.kill(kUpper);
   EXPECT_TRUE(always_gets_acks(true));

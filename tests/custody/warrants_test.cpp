@@ -43,6 +43,8 @@ class Warrants : public WholePool {
     ASSERT_THAT(application.ends, testing::IsSupersetOf(all_ends()));
   }
   void release_after_a_drain_and_two_restarts(bool is_a_copy);
+  /// The first run stays unsettled, and the next one serves new users until the site is drained and added.
+  void drain_and_add_beside_a_doubt();
 
   const node::Members removed{1, {{kSite, {true, 1}}}};
   const node::Members added{2, {{kSite, {false, 2}}}};
@@ -220,6 +222,41 @@ TEST_F(Warrants, AUserThatAReturnedSiteReleasesLeavesNothingInDoubt) {
   release_after_a_drain_and_two_restarts(false);
   EXPECT_THAT(delivered(), ElementsAre(0, 1));
   EXPECT_THAT(application.ends, ElementsAre(End{kUser, 0, true}));
+}
+
+void Warrants::drain_and_add_beside_a_doubt() {
+  stage.kill(kSite);
+  stage.start_servers();
+  reboot_site();
+  ASSERT_TRUE(pages());
+  send(1);
+  stage.host(kSite).duty(kSite).set_leaving(true);
+  stage.run_for(millis(50));
+  ASSERT_EQ(stage.counter(kSite, Counter::out_of_service), 1);
+  stage.host(kSite).duty(kSite).set_leaving(false);
+  stage.run_for(millis(100));
+  send(1);
+  application.ends.clear();
+}
+
+TEST_F(Warrants, ADoubtFromBeforeAUserCameDoesNotUnsettleItsEndAfterADrain) {
+  drain_and_add_beside_a_doubt();
+  cell.departed = {kUser};
+  EXPECT_TRUE(pages());
+  EXPECT_THAT(application.ends, ElementsAre(End{kUser, 1, true}));
+}
+
+TEST_F(Warrants, ARunFromAfterAUserCameStillUnsettlesItsEndAtACopy) {
+  drain_and_add_beside_a_doubt();
+  stage.kill(kSite);
+  stage.start_servers();
+  ru::KeptMemory(stage.settings, cell.kept).settle_in(2);
+  stage.start(kSite);
+  stage.run_for(millis(200));
+  send(1);
+  cell.departed = {kUser};
+  EXPECT_TRUE(pages());
+  EXPECT_THAT(application.ends, ElementsAre(End{kUser, 1, false}));
 }
 
 }  // namespace

@@ -73,9 +73,8 @@ class Runs : public PlayedPool {
 
 TEST_F(Runs, AFreshOneSaysOnlyThatItHasStartedUntilItIsRecorded) {
   stage.say({kUpper, 4}, kSite, Hello{});
-  EXPECT_THAT(
-      next<RunStart>(),
-      AllOf(Not(IsEmpty()), Each(FieldsAre(4, stage.host(kSite).folder, 0, false, false, false, false))));
+  EXPECT_THAT(next<RunStart>(), AllOf(Not(IsEmpty()), Each(FieldsAre(4, stage.host(kSite).folder, 0, false,
+                                                                     false, false, false, Each(0)))));
   EXPECT_THAT(stage.sent<Mark>(), IsEmpty());
   EXPECT_EQ(notice().phase, Phase::kFresh);
   EXPECT_EQ(attempt(0), End::kRefused);

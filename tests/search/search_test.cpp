@@ -451,6 +451,10 @@ TEST(Search, ACrashInASurgeOfSlowBlocksMakesNoSlotLate) {
   expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash", 56);
 }
 
+TEST(Search, AnAddedSiteThatOnlyCrashesRaisesNoPage) {
+  expect_none_fails("added-site-crashes-with-two-servers.yaml", 0, 8);
+}
+
 constexpr int kSlowSurges = 2;
 class ACrashAmongSlowBlocks : public testing::TestWithParam<int> {};
 

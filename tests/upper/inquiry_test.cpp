@@ -131,6 +131,94 @@ TEST_F(Backup, AfterABlackoutPagesAndServesAtOnce) {
   EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
 }
 
+// L8102
+TEST_F(Backup, IsNotProvenByAServerWhosePagesCameFromTwoHosts) {
+  servers[0].is_up = servers[1].is_up = reports = false;
+  stage.application.ledgers = backup;
+  stage.log.clear();
+  restart_upper();
+  protocol::AskFreed asked = stage.sent<protocol::AskFreed>(kUpper, NodeId::server(0)).at(0);
+  ASSERT_EQ(asked.site, kSite.index());
+  // The other host has freed nothing, and answers for the user's place.
+  stage.say({NodeId::server(0), 2}, kUpper, protocol::FreedCopies{asked, 4});
+  asked.first = 4;
+  stage.say({NodeId::server(0), 1}, kUpper, protocol::FreedCopies{asked, 8});
+  pass(millis(100));
+  EXPECT_EQ(counter(Counter::awaits_turn), 1);
+}
+
+// W7300
+TEST_F(Backup, APageThatWasAcceptedWhileTheNodeWasDownDoesNotReturn) {
+  restart_servers();
+  freed_samples.clear();
+  begin(kFirstRun + 1, Phase::kFresh);
+  pass(millis(1100));
+  const auto has_paged = testing::Contains(testing::HasSubstr("site-1: a loss cannot be ruled out"));
+  ASSERT_THAT(stage.host(kUpper).logged, has_paged);
+  stage.kill(kUpper);
+  for (auto& [site, turn] : stage.turns) turn.accept();
+  restart_upper();
+  begin(run);
+  pass(millis(300));
+  EXPECT_EQ(counter(Counter::awaits_turn), 0);
+  EXPECT_THAT(stage.host(kUpper).logged, testing::Not(has_paged));
+}
+
+/// The site has sealed its run, so only the store can show that no later one has served.
+class BackupOfAStoppedPool : public Backup {
+ protected:
+  BackupOfAStoppedPool() {
+    say(protocol::Seal{upper_boot});
+    pass(millis(5));
+    restart_servers();
+    freed_samples.clear();
+  }
+  void reboot_site() { run = kFirstRun + 1; }
+  /// In this life and the next.
+  bool pages() {
+    for (int lives = 0; lives < 2; ++lives) {
+      EXPECT_TRUE(starts_with(stage.application.ledgers));
+      begin(run, run == kFirstRun ? Phase::kServing : Phase::kFresh);
+      pass(millis(400));
+      if (counter(Counter::runs_in_doubt) == 0) return false;
+    }
+    return true;
+  }
+  node::Turn& turn() { return stage.turns[kSite.index()]; }
+};
+
+TEST_F(BackupOfAStoppedPool, IsProvenByTheStore) {
+  reboot_site();
+  EXPECT_FALSE(pages());
+}
+
+// L8101
+TEST_F(BackupOfAStoppedPool, PagesIfTheStoreWasRestored) {
+  reboot_site();
+  turn().is_restored = true;
+  EXPECT_TRUE(pages());
+  accept();
+  EXPECT_FALSE(pages());
+}
+
+TEST_F(BackupOfAStoppedPool, PagesIfItWasAdopted) {
+  reboot_site();
+  adopt();
+  EXPECT_TRUE(pages());
+}
+
+TEST_F(BackupOfAStoppedPool, IsProvenAfterARestoreByTheSiteThatSealedIt) {
+  turn().is_restored = true;
+  EXPECT_FALSE(pages());
+}
+
+TEST_F(BackupOfAStoppedPool, IsProvenByARestoredStoreOnceANodeThatRanOnHasTakenATurn) {
+  turn().is_restored = true;
+  pass(millis(5));
+  reboot_site();
+  EXPECT_FALSE(pages());
+}
+
 TEST_F(Backup, AnAcceptedPageComesBackOnlyForAnotherLoss) {
   // No gap covers these: the first is of the present run, and the second of one that the ledger never knew.
   servers[0].census = {{{run, kUser, 5}, true}, {{run + 1, kUser, first_seq(3)}, true}};

@@ -33,6 +33,23 @@ class Growth : public PlayedPool {
     reboot();
     pass(millis(20));
   }
+  /// The site keeps its memory, and its MAC releases the idle user. Returns a first block with no ACK.
+  protocol::CopyId crash(bool restarts_upper = false) {
+    const RunId attached_in = run;
+    const Seq first = first_seq(present(kIdle));
+    idle_users.push_back(present(kIdle));
+    if (restarts_upper) restart_upper();
+    begin(run + 1, Phase::kWaiting);
+    origin = {run};
+    pass(millis(20));
+    say(protocol::Leave{{{kIdle, first}, attached_in, first}});
+    pass(millis(4));
+    return {run, kIdle, first};
+  }
+  void crash_and_reboot(const std::function<void(const protocol::CopyId&)>& after_a_crash) {
+    for (int count = 1; count <= 40; ++count)
+      count > 10 && count % 3 == 0 ? serve_and_reboot() : after_a_crash(crash(count % 4 == 0));
+  }
   std::vector<Generation> ended(UserId place) const {
     std::vector<Generation> all;
     for (const auto& end : stage.application.ends) {
@@ -62,25 +79,52 @@ TEST_F(Growth, ARebootAddsNothingForAnIdlePlaceAndTwoEntriesForABusyOne) {
 }
 
 TEST_F(Growth, NorDoesACrashInWhichTheMacForgetsItsUsers) {
-  for (int count = 1; count <= 40; ++count) {
-    if (count > 10 && count % 3 == 0) {
-      serve_and_reboot();
-      continue;
-    }
-    const RunId attached_in = run;
-    const Seq first = first_seq(present(kIdle));
-    idle_users.push_back(present(kIdle));
-    if (count % 4 == 0) restart_upper();
-    begin(run + 1, Phase::kWaiting);
-    origin = {run};
-    pass(millis(20));
-    say(protocol::Leave{{{kIdle, first}, attached_in, first}});
-    pass(millis(4));
-    release({run, kIdle, first}, fake::block_of(kIdle, first));
-  }
+  crash_and_reboot([](const protocol::CopyId& /*first*/) {});
+  EXPECT_EQ(ended(kIdle), idle_users);
+  EXPECT_LE(spans_of(kIdle), 3);
+}
+
+// W8100
+TEST_F(Growth, ACopyOfAnIdleUserThatWasConfirmedStaysListed) {
+  std::vector<protocol::CopyId> copies;
+  const auto offer = [&](const protocol::CopyId& copy) { release(copy, fake::block_of(kIdle, copy.seq)); };
+  crash_and_reboot([&](const protocol::CopyId& first) {
+    offer(first);
+    ASSERT_THAT(confirmed_to(0, run), testing::Contains(first.seq));
+    copies.push_back(first);
+  });
+  serve_and_reboot();
+  servers[0].freed = copies;
+  for (const protocol::CopyId& copy : copies) servers[0].census.push_back({copy, true});
+  restart_upper();
+  pass(millis(20));
+  EXPECT_EQ(counter(Counter::ledgers_stale), 0);
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+  std::ranges::for_each(copies, offer);
   EXPECT_EQ(ended(kIdle), idle_users);
   EXPECT_THAT(stage.application.late, IsEmpty()) << "the run had no ACK for those";
-  EXPECT_LE(spans_of(kIdle), 3);
+  // One for each copy, and one for the end of each of the eleven reboots that lie between them.
+  EXPECT_LE(spans_of(kIdle), 3 + copies.size() + 11);
+}
+
+TEST_F(Growth, ACopyOfAnIdleUserIsConfirmedOnlyOnceItIsListedForGood) {
+  const protocol::CopyId first = crash();
+  stage.application.syncs = false;
+  for (int times = 0; times < 2; ++times) release(first, fake::block_of(kIdle, first.seq));
+  EXPECT_THAT(confirmed_to(0), IsEmpty());
+}
+
+// As 0.8.0 left it. An upgrade restarts the servers, which then remember no freed copy.
+TEST_F(Growth, ALedgerThatHasForgottenSuchACopyIsServedOnceTheServersHaveRestarted) {
+  servers[0].freed = {crash()};
+  serve_and_reboot();
+  restart_upper();
+  ASSERT_EQ(counter(Counter::ledgers_stale), 1);
+  for (Server& server : servers) server = {.life = server.life + 1};
+  restart_upper();
+  pass(millis(20));
+  EXPECT_EQ(counter(Counter::awaits_turn), 0);
+  EXPECT_EQ(counter(Counter::ledgers_behind) + counter(Counter::runs_in_doubt), 0);
 }
 
 TEST_F(Growth, AnIdleUserEndsOnceThoughItsNodeRestartsAndItsSiteRebootsAgainMeanwhile) {
