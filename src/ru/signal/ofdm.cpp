@@ -8,10 +8,14 @@
 #include <mutex>
 #include <vector>
 
-#include "nr/modulation/transform_precoding.h"
-
 namespace ranpool::ru {
 namespace {
+
+/// FFTW's planner is not thread-safe. Only the rig has waveforms, so no user's program shares it with us.
+std::mutex& planner_mutex() {
+  static std::mutex mutex;
+  return mutex;
+}
 
 /// Leaves a guard band of at least 15%, and a whole number of samples in each prefix.
 std::size_t transform_size(std::size_t subcarriers) {
@@ -27,7 +31,7 @@ std::int16_t to_sample(float value) {
 struct Ofdm::Transforms {
   Transforms(std::size_t size, std::size_t elements)
       : grid(elements), scale(1 / std::sqrt(static_cast<float>(size))) {
-    const std::lock_guard lock(nr::fftw_planner_mutex());
+    const std::lock_guard lock(planner_mutex());
     fftwf_complex* bins_memory = fftwf_alloc_complex(size);
     fftwf_complex* time_memory = fftwf_alloc_complex(size);
     bins = {reinterpret_cast<nr::Complex*>(bins_memory), size};
@@ -37,7 +41,7 @@ struct Ofdm::Transforms {
     inverse = fftwf_plan_dft_1d(size, bins_memory, time_memory, FFTW_BACKWARD, FFTW_ESTIMATE);
   }
   ~Transforms() {
-    const std::lock_guard lock(nr::fftw_planner_mutex());
+    const std::lock_guard lock(planner_mutex());
     fftwf_destroy_plan(forward);
     fftwf_destroy_plan(inverse);
     fftwf_free(bins.data());
