@@ -369,6 +369,30 @@ TEST(Samples, OfAWholeCellOf100MhzWithFourLayersPass) {
   EXPECT_NEAR(result.timing_offset_ns, 200, 20);
 }
 
+// W8402
+TEST(ThinLink, TakesABlockOfAnyLayersAtOnceOrCallsItInvalid) {
+  for (const bool combines : {true, false}) {
+    config::Deployment deployment = pool_for_100_mhz(8);
+    deployment.settings.link_gbps = 2;
+    deployment.settings.phy.combine_at_radio = combines;
+    StagedDu du(deployment);
+    for (const int layers : {1, 2, 4}) {
+      for (const int prbs : {10, 40, 80, 160}) {
+        PuschPdu pdu = du.grant();
+        pdu.rb_size = prbs;
+        pdu.nr_of_layers = layers;
+        pdu.qam_mod_order = 6;
+        pdu.ldpc_base_graph = 1;
+        pdu.tb_size = 960;
+        const PuschResult& result = du.answer(du.send(pdu, {.snr_db = 40}));
+        const bool is_invalid = prbs > 10 && result.status == Status::kInvalid;
+        EXPECT_TRUE(is_invalid || result.status == Status::kOk || result.status == Status::kCrcFailed)
+            << layers << " layers of " << prbs << " PRBs: " << name_of(result.status) << ' ' << result.reason;
+      }
+    }
+  }
+}
+
 TEST(Overload, ABlockThatIsDecodedOnlyInPartHasNotFailedItsCrc) {
   StagedDu du(pool_for_100_mhz(1));
   Status status = du.try_once(widest(du.grant()), {35});
