@@ -29,7 +29,7 @@ In the samples, a deaf antenna and an unused grant are the same. Only who was gr
 | Silence never pages | a busy cell that loses its antenna would not |
 | Only a silent Msg3 is excused | a device that skips its grants would page |
 | Silence pages above some rate | so would one device with a grant every few slots |
-| **Silence pages if four devices fall silent within a second** | chosen. A Msg3 is not one of them |
+| **Silence pages if four devices fall silent within a second** | chosen. A Msg3 is not one of them, nor is a device that [had nothing to send](bugs/W8403-idle-sensors-page.md) |
 
 The gauge then stays until a block passes, since a deaf cell soon has no devices left. Silence sets it only 30 s after the last passed block, or a group of devices that skip most grants would hold it up. An unused grant takes one from the count of failures, and the alert needs most failures to be of used grants. Otherwise the one in 200 that noise passes for a device would add up through a night.
 

@@ -5,7 +5,27 @@
 
 namespace ranpool::ru {
 
+void FailingCarriers::Carrier::add_pass(const phy::Pusch& pusch) {
+  failures = 0;
+  is_failing = false;
+  silences.clear();
+  Device& device = devices[pusch.pdu.rnti % devices.size()];
+  if (device.rnti != pusch.pdu.rnti) device = {.rnti = pusch.pdu.rnti};
+  if (device.is_silent) device = {.rnti = device.rnti, .has_skipped = true};
+  if (device.passes < kSteady) ++device.passes;
+  last_passed = device.last_passed = pusch.slot;
+}
+
 bool FailingCarriers::Carrier::add_silence(const phy::Pusch& pusch) {
+  // A MAC that asks for a retransmission believes that the device has a block.
+  bool was_expected = pusch.transmission > 0;
+  if (Device& device = devices[pusch.pdu.rnti % devices.size()]; device.rnti == pusch.pdu.rnti) {
+    device.is_silent = true;
+    // One that fell silent while others were still heard has not been silenced by the carrier.
+    was_expected = last_passed - device.last_passed <= kTogether / kSlotTime &&
+                   (device.passes == kSteady || (was_expected && !device.has_skipped));
+  }
+  if (!was_expected) return false;
   const auto is_over = [&](const Silence& earlier) {
     return earlier.rnti == pusch.pdu.rnti || pusch.slot - earlier.slot > kTogether / kSlotTime;
   };
@@ -20,7 +40,7 @@ void FailingCarriers::on_outcome(const PlannedBlock& block, history::End end, bo
   Carrier& carrier = carriers_[pusch.carrier % context_.settings.carriers_per_site];
   const bool was_failing = carrier.is_failing;
   if (end == history::End::kAcked) {
-    carrier = {.last_passed = pusch.slot};
+    carrier.add_pass(pusch);
   } else if (end == history::End::kFailed) {
     // A Msg3 is planned as if it had waited for ever. Nothing says that there is a device behind it.
     const bool is_unused = was_silent && (block.waited == UINT8_MAX || !carrier.add_silence(pusch));

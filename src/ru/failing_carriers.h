@@ -10,7 +10,7 @@ namespace ranpool::ru {
 
 /// Finds a carrier that decodes nothing, which its site's sums would hide. A grant that held only noise is no
 /// sign of that, since devices miss and skip grants, and noise passes for a preamble. But if several devices
-/// fall silent together, the carrier may be deaf (journal/unused-grants.md).
+/// that had something to send fall silent together, the carrier may be deaf (journal/unused-grants.md).
 class FailingCarriers {
  public:
   /// Attempts in a row. A whole carrier's users fail some tens in a short fade.
@@ -18,6 +18,8 @@ class FailingCarriers {
   /// So many silent devices, within so long and with no block passed between them, count as failures.
   static constexpr std::size_t kCrowd = 4;
   static constexpr Nanos kTogether = millis(1000);
+  /// A device that has used so many grants in a row is expected to use the next.
+  static constexpr int kSteady = 8;
   /// A connected device that skips grants sends something more often than this.
   static constexpr Nanos kLongestPause = millis(30'000);
 
@@ -30,13 +32,23 @@ class FailingCarriers {
     int rnti;
     Slot slot;
   };
+  struct Device {
+    int rnti = -1;
+    std::uint8_t passes = 0;  ///< since it last skipped a grant, up to kSteady
+    bool has_skipped = false;
+    bool is_silent = false;
+    Slot last_passed = 0;
+  };
   struct Carrier {
     int failures = 0;
     bool is_failing = false;
     Slot last_passed = slot_at(kLongAgo);
     /// The latest of each device, oldest first.
     boost::container::static_vector<Silence, kCrowd> silences;
+    /// Those that have passed a block, by the low bits of their RNTIs. The latest has the place.
+    std::array<Device, 64> devices;
 
+    void add_pass(const phy::Pusch& pusch);
     /// Returns whether this makes a crowd.
     bool add_silence(const phy::Pusch& pusch);
   };
