@@ -21,6 +21,9 @@ namespace fs = std::filesystem;
 
 constexpr int kPollMs = 20;
 
+// The nodes open files for as long as they run, and the program may change its working folder meanwhile.
+fs::path anchored(const fs::path& path) { return path.empty() ? path : fs::absolute(path); }
+
 daemon::NodeOptions node_options(const fs::path& folder, NodeKind kind, int index, int count,
                                  const AttachOptions& options) {
   if (index < 0 || index >= count) {
@@ -30,9 +33,9 @@ daemon::NodeOptions node_options(const fs::path& folder, NodeKind kind, int inde
   return {.folder = folder,
           .node = NodeId(kind, index),
           .polls = options.poll,
-          .keys = options.keys,
-          .state = options.state,
-          .spool = options.spool,
+          .keys = anchored(options.keys),
+          .state = anchored(options.state),
+          .spool = anchored(options.spool),
           .dpdk = options.dpdk};
 }
 
@@ -214,7 +217,8 @@ void run_process(const daemon::Role& role, const AttachOptions& options) {
   };
   if (!options.lend_clock) return run();
   const live::Timebase timebase(process.book().epoch, process.book().time_scale);
-  options.lend_clock([&] { return process.memory().air_time(role.options.node, timebase); });
+  const node::AirClock& clock = process.memory().control(role.options.node).clock;
+  options.lend_clock([&] { return clock.at(timebase.steady()); });
   const std::shared_ptr<void> loan(nullptr, [&](void* /*none*/) { options.lend_clock({}); });
   run();
 }
@@ -267,7 +271,8 @@ void attach(const Network& known, std::atomic<bool>& has_told, daemon::NodeOptio
 
 }  // namespace
 
-Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(folder)) {
+Pool::Pool(const fs::path& folder, std::chrono::milliseconds wait)
+    : folder_(folder.empty() ? fs::current_path() : fs::absolute(folder)) {
   daemon::furnish(folder_);
   const auto until = std::chrono::steady_clock::now() + wait;
   while (!fs::exists(folder_ / daemon::kAddressBookFile)) {

@@ -72,7 +72,8 @@ struct AttachOptions {
   std::filesystem::path spool = {};
   std::vector<std::string> dpdk = {};
   /// Once the node has its address, keys and state, this is given a function by which any thread can read the
-  /// node's air time. It is given an empty one before the run returns, and the first is void from then on.
+  /// node's air time. That is years before the epoch until the node has heard the pool. It is given an empty
+  /// one before the run returns, and the first is void from then on.
   std::function<void(std::function<Nanos()>)> lend_clock = {};
   /// For a program that takes the sites and carriers of `ranpool pool apply` while it runs. It is called like
   /// the site or the application, and before any call that rests on the new network. Without it, the program
@@ -95,7 +96,8 @@ using MakeDecoder = std::function<std::unique_ptr<nr::CodeBlockDecoder>()>;
 class Pool {
  public:
   /// Waits this long for the folder, so that the program may be started together with the run.
-  explicit Pool(std::filesystem::path folder, std::chrono::milliseconds wait = std::chrono::seconds(10));
+  explicit Pool(const std::filesystem::path& folder,
+                std::chrono::milliseconds wait = std::chrono::seconds(10));
 
   /// As the folder had it when this was made.
   const Network& network() const { return network_; }

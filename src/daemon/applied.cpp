@@ -63,6 +63,14 @@ std::optional<Configuration> later_if_at_hand(const fs::path& folder,
   }
 }
 
+void try_to_save(const fs::path& folder, const Configuration& configuration) {
+  try {
+    save_applied(folder, configuration);
+  } catch (const std::system_error&) {
+    // A full disk must not keep a node from starting. The next start asks again.
+  }
+}
+
 }  // namespace
 
 std::optional<Configuration> read_applied(const fs::path& folder) {
@@ -118,11 +126,14 @@ void take_applied(config::Deployment& deployment, const fs::path& folder, NodeId
     return;
   }
   later->lay_over(deployment);
-  try {
-    save_applied(folder, *later);
-  } catch (const std::system_error&) {
-    // A full disk must not keep a node from starting. The next start asks again.
-  }
+  try_to_save(folder, *later);
+}
+
+void refresh_applied(const fs::path& folder) {
+  if (std::error_code unknown; !fs::exists(folder / kAddressBookFile, unknown)) return;
+  // Without a copy, `take_applied` asks.
+  const std::optional<Configuration> saved = try_applied(folder);
+  if (const auto later = saved ? later_if_at_hand(folder, saved) : std::nullopt) try_to_save(folder, *later);
 }
 
 void take_newest(config::Deployment& deployment, const fs::path& folder) {

@@ -23,6 +23,8 @@ membership::Configuration fetch_configuration(const std::filesystem::path& folde
 void take_applied(config::Deployment& deployment, const std::filesystem::path& folder, NodeId node = {});
 /// The same for a command, which always asks the store, and keeps nothing.
 void take_newest(config::Deployment& deployment, const std::filesystem::path& folder);
+/// Brings the folder's copy up to date, if the store answers soon.
+void refresh_applied(const std::filesystem::path& folder);
 /// Fills a folder that has an etcd.yaml and no network.yaml from the store. Does nothing to any other.
 void furnish(const std::filesystem::path& folder);
 

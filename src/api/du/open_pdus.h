@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "api/du/layout.h"
+#include "node/air_clock.h"
 
 namespace ranpool::du {
 
@@ -45,6 +46,8 @@ class OpenPdus {
     const Pdu& pdu = open->result.pdu;
     if (!layout_.has_cell(pdu.cell)) {
       open->settle(Status::kInvalid, "cell is not one of the site's");
+    } else if (!node::AirClock::is_set(now)) {
+      open->settle(Status::kRefused, "the site has not heard the pool's time yet");
     } else if (pdu.slot > layout_.cells[pdu.cell].slot_at(Time(now) + kFurthest)) {
       open->settle(Status::kInvalid, "slot is more than a second ahead");
     } else if (pdu.slot < layout_.cells[pdu.cell].slot_at(Time(now) - kFurthest)) {
