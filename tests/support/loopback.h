@@ -4,6 +4,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <random>
 #include <string>
 #include <system_error>
@@ -41,11 +42,15 @@ inline constexpr int kPatienceMs = 80'000;
 inline constexpr int kPatienceMs = 20'000;
 #endif
 
-/// False if it has not come true within the patience.
+/// False if it has not come true within the patience. That is counted in tries, so a stall of the host costs
+/// one. A condition that is slow to ask still fails at half of the test's limit, with time to say why.
 template <typename Condition>
 bool eventually(Condition condition) {
+  const auto end = std::chrono::steady_clock::now() + std::chrono::milliseconds(3 * kPatienceMs);
   for (int tries = 0; tries < kPatienceMs; ++tries) {
+    const bool is_last = std::chrono::steady_clock::now() > end;
     if (condition()) return true;
+    if (is_last) break;
     live::sleep_for(millis(1));
   }
   return false;

@@ -102,9 +102,33 @@ class ByHandTest : public OperatorTest {
     }
   }
 
-  void stop_all() {
+  /// Tells all at once, and returns their exit statuses. One that is only starting would die of the signal.
+  std::map<NodeId, int> stop_together() {
+    for (const auto& [node, child] : children) {
+      EXPECT_TRUE(test::eventually([&child = child] { return catches_sigterm(child); })) << node.name();
+    }
     for (const auto& [node, child] : children) child.signal(SIGTERM);
-    for (auto& [node, child] : children) EXPECT_EQ(status_of(child), 0) << text(node.name() + ".log");
+    std::map<NodeId, int> statuses;
+    for (auto& [node, child] : children) {
+      std::optional<Child::End> end;
+      EXPECT_TRUE(test::eventually([&, &child = child] { return (end = child.reap(false)).has_value(); }))
+          << node.name() << " does not stop: " << text(node.name() + ".log");
+      statuses[node] = end.value_or(Child::End{}).exit_status.value_or(-1);
+    }
+    return statuses;
+  }
+
+  void stop_all() {
+    for (const auto& [node, status] : stop_together()) EXPECT_EQ(status, 0) << text(node.name() + ".log");
+  }
+
+  static bool catches_sigterm(const Child& child) {
+    std::ifstream status("/proc/" + std::to_string(child.pid()) + "/status");
+    for (std::string line; std::getline(status, line);) {
+      if (line.starts_with("SigCgt:"))
+        return (std::stoull(line.substr(7), nullptr, 16) >> (SIGTERM - 1) & 1) != 0;
+    }
+    return false;
   }
 
   void sleep_until(Nanos time) const {

@@ -71,8 +71,7 @@ class Upgrade : public Released {
       return std::ranges::any_of(read_process_facts(path("by-hand")),
                                  [&](const ProcessFacts& facts) { return facts.blocks_delivered >= count; });
     }));
-    for (const auto& [node, child] : children) child.signal(SIGTERM);
-    for (auto& [node, child] : children) statuses[node] = status_of(child);
+    statuses = stop_together();
     ASSERT_EQ(run({"ranpool", "history", path("by-hand")}), 0) << text();
   }
 
@@ -99,7 +98,15 @@ class Upgrade : public Released {
 
 TEST_F(Upgrade, AConfiguredFolderCarriesTraffic) {
   for (const char* output : {"history", "facts", "spool"}) fs::remove_all(path("by-hand/") + output);
+  // The release's traffic lasts 1.2 s on the wall, which a slow start or one stall of the host can take.
+  folder.write("by-hand/scenario.yaml", std::regex_replace(text("by-hand/scenario.yaml"),
+                                                           std::regex("duration_s: .*"), "duration_s: 60"));
   start_all(live::wall_now() + 3 * live::kWallSecond);
+  EXPECT_TRUE(test::eventually([&] {
+    return std::ranges::count_if(read_process_facts(path("by-hand")), [](const ProcessFacts& facts) {
+             return facts.nodes.front().kind() == NodeKind::kSite && facts.counters.at("slots_aired") > 0;
+           }) == 2;
+  })) << text("site-0.log");
   stop_after_deliveries(10);
   EXPECT_THAT(statuses, testing::Each(testing::Pair(testing::_, 0)));
   EXPECT_THAT(text(), HasSubstr(R"("ev":"air")"));
@@ -244,13 +251,32 @@ enum class Left : std::uint8_t { kAll, kDisks, kState };
 class UpgradeOfCursors : public Upgrade, public testing::WithParamInterface<Left> {
  protected:
   UpgradeOfCursors() : Upgrade("0.6.0") {}
+
+  /// Its clocks count from their host's boot. On a host that has been up for less time, slot 0 is yet to
+  /// come.
+  void move_clocks_to_this_boot() const {
+    const live::Descriptor file = open_state();
+    const daemon::NodeMemory memory(file);
+    const live::Timebase timebase(book.epoch, book.time_scale);
+    const Nanos steady_at_slot_0 = timebase.steady_lead();
+    const Nanos ahead = memory.control(NodeId::upper(0)).clock.at(steady_at_slot_0);
+    for (const NodeId node : {NodeId::server(0), NodeId::server(1), NodeId::server(2), NodeId::server(3),
+                              NodeId::site(0), NodeId::site(1), NodeId::upper(0)}) {
+      node::AirClock& clock = memory.control(node).clock;
+      ASSERT_TRUE(node::AirClock::is_set(clock.at(steady_at_slot_0))) << node.name();
+      clock.step(-ahead);
+    }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Left, UpgradeOfCursors, testing::Values(Left::kAll, Left::kDisks, Left::kState));
 
 TEST_P(UpgradeOfCursors, EveryBlockBeyondThemIsDeliveredAndNoCountChangesItsName) {
   book = live::read_address_book(path("by-hand/network.yaml"));
   if (live::wall_now() < book.epoch) GTEST_SKIP() << "this host's clock is before the spools' slot 0";
-  if (GetParam() != Left::kDisks) adopt_state(book.epoch);
+  if (GetParam() != Left::kDisks) {
+    adopt_state(book.epoch);
+    ASSERT_NO_FATAL_FAILURE(move_clocks_to_this_boot());
+  }
   for (int server = 0; server < 4 && GetParam() == Left::kState; ++server)
     fs::remove(path(fmt::format("by-hand/spool/server-{}/0.spool", server)));
   const Blocks acked = blocks("by-hand.jsonl", "end", "acked");
