@@ -77,6 +77,8 @@ def take_node_line(line: record.Line, setting: record.Setting, found: Findings) 
         pass  # Lateness is judged here only where no packet can have been lost.
     elif setting.follows_a_reboot(node, line["t_us"]):
         setting.forgot_us.setdefault(node, []).append(line["t_us"])
+    elif node not in setting.began_us and setting.is_in_first_life(node, line["t_us"]):
+        setting.began_us[node] = line["t_us"]
     else:
         found.add("forgot_without_reboot", str(line))
 

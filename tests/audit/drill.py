@@ -51,6 +51,7 @@ class Drill:
     def __init__(self, rig: Rig, nodes: Sequence[str], every_us: float) -> None:
         self.rig, self.every_us = rig, every_us
         self.hosts = {node: Host(rig, node) for node in nodes}
+        self.sites = [one for one in self.hosts.values() if one.kind == "site"]
         self.delay_us = 0.0  # of the episode, whose steps must keep their distance on a busy machine
         self.began_us: dict[Blow, float] = {}
         self.watchers = ThreadPoolExecutor(len(nodes))
@@ -104,20 +105,39 @@ class Drill:
         for share, step in sorted(steps, key=lambda step: step[0]):
             self.wait_until((episode + share) * self.every_us + self.delay_us)
             step()
-        # An episode leaves a copy of each block only if the pool has recovered from the last, and on a busy
-        # machine a node is slow to start.
+        # On a busy machine a node is slow to start.
         restarted = [self.hosts[blow.node] for blow in blows if blow.how in ("kill", "term")]
         for one in restarted:
             one.wait_until_up()
         rest_us = (0.3 if restarted else 0.1) * self.every_us
         self.wait_until(max((episode + 1) * self.every_us, self.rig.air_us() + rest_us))
+        self.wait_until_recovered()
+
+    def has_recovered(self) -> bool:
+        with suppress(ConnectionError):  # A node is still starting.
+            return self.metric("sites_serving") == len(self.sites) and not self.metric(
+                "joining|orphaned_users"
+            )
+        return False
+
+    def wait_until_recovered(self) -> None:
+        """Until a rebooted site's old users have ended, only servers may have their blocks.
+
+        The next episode may empty all of those, and so take the last copy.
+        """
+        end = time.monotonic() + host.PATIENCE_S
+        while not self.has_recovered():
+            if time.monotonic() > end:
+                raise Failure(f"the pool has not recovered:\n{self.hosts[UPPER].log.read_text()[-1000:]}")
+            time.sleep(0.05)
 
     def wait_until(self, air_us: float) -> None:
         time.sleep(max(0, (air_us - self.rig.air_us()) * self.rig.number("network.yaml", "time_scale") / 1e6))
 
     def metric(self, name: str) -> float:
         total = 0.0
-        for port in set(re.findall(r"-\d+: 127.0.0.1:(\d+)", (self.rig.pool / "network.yaml").read_text())):
+        ports = re.findall(r"(\w+-\d+): 127.0.0.1:(\d+)", (self.rig.pool / "network.yaml").read_text())
+        for port in {port for node, port in ports if self.hosts[node].process}:
             connection = http.client.HTTPConnection("127.0.0.1", int(port), timeout=host.PATIENCE_S)
             connection.request("GET", "/metrics")
             text = connection.getresponse().read().decode()
@@ -126,7 +146,9 @@ class Drill:
         return total
 
     def drain(self) -> None:
-        """Whatever is still missing after the wait is for the audit to find."""
+        """Ends the traffic. Whatever is still missing after the wait is for the audit to find."""
+        self.wait_until(self.rig.air_us() + 0.2 * self.every_us)
+        self.stop(signal.SIGTERM, self.sites)
         end, last = time.monotonic() + host.PATIENCE_S, -1.0
         while time.monotonic() < end:
             with suppress(ConnectionError):  # A node is still starting.
@@ -137,8 +159,8 @@ class Drill:
             time.sleep(1)
         print(f"The pool did not come to rest within {host.PATIENCE_S} s.")
 
-    def stop(self, number: signal.Signals) -> None:
-        running = [one for one in self.hosts.values() if one.process]
+    def stop(self, number: signal.Signals, hosts: Sequence[Host] = ()) -> None:
+        running = [one for one in hosts or self.hosts.values() if one.process]
         for one in running:
             assert one.process is not None
             one.process.send_signal(number)
@@ -159,7 +181,8 @@ def configure(options: argparse.Namespace, played: Sequence[list[Any]], every_s:
         f"sites={options.sites}",
         f"pool={{servers: {options.servers}, cores_per_server: 1, uppers: 1}}",
         f"time_scale={options.time_scale}",
-        f"duration_s={(len(played) + 0.2) * every_s}",
+        # The traffic ends when the sites are stopped. A pool that runs forever records no downlink digests.
+        "duration_s=86400",
         f"traffic.user_stay_s={4 * every_s}",
         f"events={json.dumps(events)}",
         *options.set,

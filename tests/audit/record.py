@@ -66,6 +66,8 @@ class Setting:
     faults: list[Fault] = field(default_factory=list)
     lives: set[Life] = field(default_factory=set)
     forgot_us: dict[str, list[float]] = field(default_factory=dict)  # by site
+    # A site that misses slot 0 says that it forgot. That excuses nothing, and it can have had no attempt.
+    began_us: dict[str, float] = field(default_factory=dict)
     rolled_back_us: dict[str, list[float]] = field(default_factory=dict)  # when a site got an old state
     # Only of a run on separate machines: how far ahead a node's host was, and a life's unrecorded end.
     clocks_us: dict[str, list[float]] = field(default_factory=dict)
@@ -102,6 +104,9 @@ class Setting:
             life: fault.start_us if fault.action in CRASHES else fault.end_us
             for life, fault in self.deaths().items()
         }
+
+    def is_in_first_life(self, node: str, t_us: float) -> bool:
+        return not any(f.node == node and f.action in CRASHES and f.start_us <= t_us for f in self.faults)
 
     def follows_a_reboot(self, node: str, t_us: float) -> bool:
         """The life that began about then did so on a host that had lost its memory."""

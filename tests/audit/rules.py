@@ -89,6 +89,8 @@ class CarrierAudit:
         if line.get("unanswered"):
             end = "missed"
         found.counts[end] += 1
+        if slot * SLOT_US < self.setting.began_us.get(self.site, 0):
+            found.add("forgot_without_reboot", f"{self.site} after {line}")
         bit = self.user_bits.setdefault(line["user"] % self.setting.places, 1 << len(self.user_bits))
         if self.senders[slot] & bit:
             found.add("two_outcomes", str(line))

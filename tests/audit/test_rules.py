@@ -282,6 +282,13 @@ class Rules(unittest.TestCase):
             (set(found.broken), setting.forgot_us), ({"forgot_without_reboot"}, {"site-0": [400_000]})
         )
 
+    def test_a_site_that_misses_slot_0_may_say_so_only_before_its_first_attempt(self) -> None:
+        for t_us, broken in (6_000, set()), (50_000, {"forgot_without_reboot"}):
+            history, found = History(), Findings()
+            audit.take_node_line({"ev": "forgot", "node": "site-0", "t_us": t_us}, history.setting, found)
+            self.assertEqual({*found.broken, *history.judge().broken}, broken)
+            self.assertEqual(history.setting.forgot_us, {})
+
     def test_what_a_reboot_took_from_the_application_comes_again_and_counts_once(self) -> None:
         found = History().upper_reboots().add(deliver(1, 530_000)).judge()
         self.assertEqual((found.broken, found.counts["delivered"]), ({}, 2))
