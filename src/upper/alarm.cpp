@@ -12,7 +12,6 @@ namespace {
 using node::Counter;
 using protocol::PlantedBug;
 
-constexpr Slot kSilentSite = slot_at(millis(20));
 // Any server that a Holding says it has just heard is then in the boot that this node knows.
 constexpr Slot kAfterARestart = slot_at(2 * protocol::Holding::kJustHeard);
 constexpr Slot kForAnEcho = slot_at(millis(60));
@@ -318,13 +317,13 @@ void Alarm::count_time(Slot silence) {
   unsettled_for_ = !doubts_earlier() ? 0 : unsettled_for_ + passed;
 }
 
-void Alarm::on_unproven_ledger(const Witnesses& servers) {
+void Alarm::on_unproven_ledger(const Witnesses& servers, Slot silence) {
   if (const Run* unknown = ledger_.run(0); are_earlier_settled_ && unknown != nullptr && !unknown->is_settled)
     on_runs();
   // The inquiry's wait has been that of the runs too.
   silent_for_ = unsettled_for_ = kPageAfter;
   unproven_for_ = Witnesses::kSilent + kSlotsPerLook;
-  pages_.set(node::kInDoubtPage, 1, name_of_doubt(0));
+  pages_.set(node::kInDoubtPage, 1, name_of_doubt(silence));
   silent_at_start_ = servers.silent;
   pages_.set_unheard(most_unheard());
   context_.host.log(

@@ -13,6 +13,8 @@ namespace ranpool::upper {
 /// on these rules.
 class Alarm {
  public:
+  static constexpr Slot kSilentSite = slot_at(millis(20));
+
   /// The arguments outlive it.
   Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
         Census& census, Warrantor& warrantor);
@@ -38,8 +40,8 @@ class Alarm {
   /// `ranpool pool accept`. A page ends only if it is still about what it was when it got that name.
   /// `silence` is as for `tick`, and `is_away` says that the present run cannot tell what the ledger lacks.
   void accept(const node::PageNames& accepted, Slot silence, bool is_away);
-  /// Pages at once, before the application resumes. `servers` are as the Inquiry found them.
-  void on_unproven_ledger(const Witnesses& servers);
+  /// Pages at once, before the application resumes. `servers` and `silence` are as the Inquiry found them.
+  void on_unproven_ledger(const Witnesses& servers, Slot silence);
   Pages& pages() { return pages_; }
   OwnWord& own_word() { return own_word_; }
   /// Once a slot. `silence` is the present run's, in slots, and `questions` is as for Census::tick.

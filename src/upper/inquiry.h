@@ -53,6 +53,7 @@ class Inquiry {
   /// The servers as it found them, once. The caller pages before the application resumes. There is none if an
   /// `accept` has since settled the very runs that lacked a proof.
   std::optional<Witnesses> take_doubt();
+  bool has_asked_site_in_vain() const { return site_.is_asked && site_.next == 0; }
   /// Once a slot.
   void tick();
   /// For a protocol::FreedCopies of a server, and a protocol::FreedSamples of the site. These return whether

@@ -240,7 +240,7 @@ bool SiteLink::speaks_for_all() const {
 }
 
 void SiteLink::on_stop() {
-  if (!speaks_for_all()) alarm_.on_stop(silence());
+  if (!speaks_for_all()) alarm_.on_stop(whole_silence());
 }
 
 void SiteLink::on_echo(const RollEcho& echo) {
@@ -436,8 +436,11 @@ void SiteLink::store_new_servers() {
 
 void SiteLink::follow_store() {
   store_new_servers();
-  alarm_.accept(turn_.tick(alarm_.pages()), silence(), run() == 0 || silence() > kSilentSlots);
-  if (const std::optional<Witnesses> servers = inquiry_.take_doubt()) alarm_.on_unproven_ledger(*servers);
+  alarm_.accept(turn_.tick(alarm_.pages()), whole_silence(), run() == 0 || silence() > kSilentSlots);
+  if (const std::optional<Witnesses> servers = inquiry_.take_doubt()) {
+    silence_before_ = inquiry_.has_asked_site_in_vain() ? Alarm::kSilentSite : 0;
+    alarm_.on_unproven_ledger(*servers, has_heard_ ? 0 : silence_before_);
+  }
 }
 
 void SiteLink::tick(std::int64_t& questions, std::optional<Intake> intake) {
@@ -455,7 +458,7 @@ void SiteLink::tick(std::int64_t& questions, std::optional<Intake> intake) {
   if (present != nullptr && present->is_settled) warrantor_.withdraw();
   roll_.strike_former_boots();
   warrantor_.tick(roll_);
-  alarm_.tick(silence(), is_serving() && speaks_for_all(), questions);
+  alarm_.tick(whole_silence(), is_serving() && speaks_for_all(), questions);
   // Sites take turns.
   const Slot turn = boots_.now() + index() / context_.settings.uppers;
   if (turn % kWantSlots == 0) places_.want_missing(outbox_);

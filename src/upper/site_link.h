@@ -108,6 +108,8 @@ class SiteLink {
            notice_.warrant == warrantor_.number();
   }
   Slot silence() const { return boots_.now() - heard_; }
+  /// With that in the inquiry. Otherwise a page would change its name, and an `accept` of the first be void.
+  Slot whole_silence() const { return silence() + (has_heard_ ? 0 : silence_before_); }
   /// In a datagram that names no run.
   void greet(bool asks_for_run);
   void watch_removal();
@@ -147,6 +149,7 @@ class SiteLink {
   Slot greeted_ = -1;
   Slot removed_slots_ = 0;
   bool owes_answer_ = false;
+  Slot silence_before_ = 0;
   bool has_heard_ = false;
   bool has_age_ = false;     ///< as in its RunStart
   bool is_retired_ = false;  ///< the folder of the run that was heard last

@@ -123,6 +123,19 @@ TEST_F(Backup, ThatNobodyCanProvePagesBeforeItServesThoughTheNodeKeepsRestarting
   EXPECT_EQ(counter(Counter::awaits_turn), 0);
 }
 
+// The store shows a page before the node has served for long enough to call the site silent.
+TEST_F(Backup, ThatNobodyCanProveIsAcceptedAsSoonAsTheStoreShowsItsPage) {
+  restart_servers();
+  reports = false;
+  restart_upper();
+  const auto is_shown = [&] { return stage.turns[kSite.index()].pages != node::PageNames{}; };
+  for (int slot = 0; slot < slot_at(millis(2000)) && !is_shown(); ++slot) pass(kSlotTime);
+  ASSERT_TRUE(is_shown());
+  accept();
+  pass(millis(2000));
+  EXPECT_FALSE(is_shown());
+}
+
 TEST_F(Backup, AfterABlackoutPagesAndServesAtOnce) {
   restart_servers();
   run = kFirstRun + 1;
