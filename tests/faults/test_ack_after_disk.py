@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from harness import FaultTest, Pool, edit
+from harness import FaultTest, Pool, edit, now
 from harness.growth import apply_stopped, stop_all, wanted
 
 ON_DISK = {"pool.ack_after": "disk"}
@@ -33,15 +33,21 @@ class AckAfterDisk(FaultTest):
         pool = self.serving(Pool(servers=2, settings=ON_DISK))
         for server in pool.servers:
             server.host.fail_disk("/spool", syncs=True)
+            failed = now()
             pool.expect("it says that it is sick", partial(server.metric, "disk_sick"))
             pool.expect("its writes fail", partial(server.metric, "spool_errors_total"))
             self.expect_refusals(pool)
-            acked = pool.site.metric("acked_total")
             self.expect_refusals(pool)
-            self.assertEqual(pool.site.metric("acked_total"), acked)
+            # A block that both disks had before, and whose ACK came too late, rightly gets another.
+            records = pool.site.record.read()
+            old = {(one.place, one.seq) for one in records if one.kind == "plan" and one.time < failed}
+            acks = [one for one in records if one.kind == "pass" and (one.place, one.seq) not in old]
+            self.assertEqual(acks, [])
             server.host.fail_disk()
             pool.expect_service()
         pool.judge()
+        # A server records a block only once its disk has it, so this judges the old ones.
+        pool.expect_two_holders()
 
     def test_site_leaves_a_server_whose_disk_is_slow(self) -> None:
         pool = self.serving(Pool(servers=3, settings=ON_DISK))
