@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Left.** A marked fault test may pass without showing its bug, since it runs on the real clock.
+**Marked fault tests** could still pass without showing their bug, since they run on the real clock. One is now played until its bug shows, up to 20 times in three minutes, and fails otherwise. A failure of the harness is never played again. `marks.*` test that too. To demand the bug of the first play lost, since a race such as H2003 shows in only half of them.

@@ -1,6 +1,7 @@
 """The mark of an open bug excuses that bug and nothing else."""
 
 import os
+import runpy
 import shutil
 import subprocess
 import sys
@@ -59,6 +60,14 @@ class Marks(unittest.TestCase):
     def test_a_fault_test_may_break_a_promise_only_if_it_is_marked(self) -> None:
         self.fault_test(0, "it showed", "self.fail()")
         self.fault_test(1, "A PROMISE BROKE", "self.fail()", marked=False)
+
+    def test_a_marked_fault_test_must_show_its_bug_in_one_of_its_plays(self) -> None:
+        play = runpy.run_path(str(TESTS / "faults/play.py"))
+        not_shown = play["NOT_SHOWN"]
+        self.fault_test(not_shown, "it did not show", "pass")
+        self.assertEqual(play["until_shown"](iter([not_shown, not_shown, 0]).__next__), 0)
+        self.assertEqual(play["until_shown"](lambda: not_shown), 1)
+        self.assertEqual(play["until_shown"](iter([1, 0]).__next__), 1, "a failure was played again")
 
     def test_a_fault_tests_harness_must_work(self) -> None:
         self.fault_test(1, "THE HARNESS FAILED", "raise RuntimeError")

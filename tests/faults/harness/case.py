@@ -66,7 +66,7 @@ Test = TypeVar("Test", bound=FaultTest)
 
 
 def open_bug(*bugs: str) -> Callable[[Callable[[Test], None]], Callable[[Test], None]]:
-    """The test is expected to fail until these bugs are mended, and play.py only says whether it did."""
+    """The test is expected to fail until these bugs are mended, and play.py fails it if it never does."""
 
     def mark(method: Callable[[Test], None]) -> Callable[[Test], None]:
         MARKS[method.__name__] = bugs
