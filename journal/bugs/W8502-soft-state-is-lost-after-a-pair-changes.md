@@ -2,11 +2,11 @@
 
 **Status:** mended
 
-**Found by** a model that compared 0.8.0 with 0.7.1, as 21 of 2,405 soft buffers lost in live takeovers. Another traced it and wrote the fix, and the figures here are that model's.
+**Found by** a model that compared 0.8.0 with 0.7.1, as 21 of 2,405 soft buffers lost in live takeovers. Another traced it and wrote the fix, and the table is that model's.
 
 **Causes.** A server that joins a pair asked only its partner for a block's earlier transmissions. If that partner died, nobody asked the server that had made way, which still had them. Secondly, a new member never got the progress of a block that is decoded in parts, and yet was offered that block.
 
-**Fix.** A plan with a retransmission names the former member, which is asked too. Progress goes to each new partner, and such a block is not offered.
+**Fix.** A plan with a retransmission names the former member, which is asked too. Progress goes to each new partner, and the block is not offered in the slot in which it goes.
 
 | Soft buffers lost | 0.8.0 | With both fixes |
 | --- | --- | --- |
@@ -14,6 +14,8 @@
 | Three live plays of a kill after a return, at true time | 16, 13 and 14 | 0, 0 and 0 |
 
 The first fix by itself took 22 lost buffers to one, in 400 simulated kills.
+
+**The first form cost refusals.** It never offered a block that had parts, which the traffic of that trial did not show. `faults.size_with_racks_and_a_kill_in_a_longer_run` then failed. On its pool, with code blocks of 200 us and the loss of a rack, 30 simulated seeds refused 0.026% of the PRBs in 0.8.0, 0.056% with the first form, and 0.026% with the one that landed. On 200 fresh seeds of each of the two cases below, 0.8.0 lost 56 of 579 and 1,671 of 6,794 soft buffers, and the landed form lost none.
 
 **Tests.** `cases.sim-server-soft-state-after-a-return` and `cases.sim-server-parts-after-a-crash`. Both fail without the fixes.
 

@@ -172,9 +172,9 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
     }
     // A block that is decoded in parts stays where its progress is. So does one that has waited as long as
     // can be told, since the standby may go on declining it.
-    requests_.emplace_back(request_for(slot, attempt)).may_offer = may_offer && !attempt.is_in_parts() &&
-                                                                   attempt.entry.waited < UINT8_MAX &&
-                                                                   attempt.work.jobs > attempt.work.packets;
+    requests_.emplace_back(request_for(slot, attempt)).may_offer =
+        may_offer && !attempt.is_cut() && !attempt.partner_lacks_parts && attempt.entry.waited < UINT8_MAX &&
+        attempt.work.jobs > attempt.work.packets;
   }
   const std::int64_t message_bytes =
       parts_.context.settings.uplink_copies *

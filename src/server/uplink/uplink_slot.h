@@ -23,8 +23,9 @@ struct alignas(64) Attempt {
   bool passed = false;
   bool kept = false;
   bool in_flight = false;
-  bool has_parts = false;  ///< earlier attempts have passed some, here or at the partner
-  bool is_first = false;   ///< no earlier attempt can have left soft state, and it is decoded whole
+  bool has_parts = false;            ///< earlier attempts have passed some, here or at the partner
+  bool partner_lacks_parts = false;  ///< as the plan came
+  bool is_first = false;             ///< no earlier attempt can have left soft state, and it is decoded whole
   /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
   std::uint16_t code_blocks = 0;
   std::int32_t link_bytes = 0;
