@@ -46,6 +46,19 @@ class SizeBlame(FaultTest):
         self.assertIn("first tries failed", answer["confidence"]["failure"])
         self.assertEqual(answer["other_limits"], [])
 
+    def test_size_that_holds_blames_no_site_for_smaller_servers(self) -> None:
+        """W8506."""
+        write(
+            "cells.csv",
+            "site,duplex,scs_khz,bandwidth_mhz,antennas,ul_layers,dl_layers,ul_prb_util,dl_prb_util\n"
+            "Centre,TDD,30,100,4,2,4,20%,30%\nCentre,FDD,15,20,4,1,2,20%,30%\n"
+            + "".join(f"Village {site},FDD,15,10,2,1,2,5%,10%\n" for site in range(3)),
+        )
+        network = write("net.yaml", "cells: cells.csv\ncarrier: {tdd: DDDSU}\n")
+        _, answer = size(network, "--runs", 4, "--seconds", 0.1, "--server-cores", 16)
+        self.assertTrue(answer["held"])
+        self.assertEqual(answer["other_limits"], [])
+
     def test_size_finds_a_pool_of_slow_cores(self) -> None:
         slow = "sites: 2\ncarriers_per_site: 3\ncarrier: {antennas: 4, tdd: DDDSU}\n"
         slow += "traffic: {uplink_load: 0.05, site_skew: 0}\nsimulation: {slowdown: 2}\n"

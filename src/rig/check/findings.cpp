@@ -92,7 +92,6 @@ void Findings::merge(const Findings& other) {
   merge_each(carriers, other.carriers);
   merge_each(surges, other.surges);
   merge_each(bystanders, other.bystanders);
-  before_surges.merge(other.before_surges);
   lossy.merge(other.lossy);
   merge_each(lossy_in_surges, other.lossy_in_surges);
   add_each(missed_slots, other.missed_slots);

@@ -85,7 +85,6 @@ class Sums {
     kMissedPrbs,
     kUnansweredPrbs,  ///< of the missed ones: no server admitted or refused them
     kFirstOfferPrbs,
-    kFirstTryPrbs,
     kFirstTries,  ///< that were decoded in time, as are the second tries
     kFirstTryFailures,
     kSecondTries,
@@ -228,7 +227,6 @@ struct Findings {
   std::vector<Sums> surges;
   std::vector<Sums> bystanders;         ///< by surge
   std::vector<Sums> outage_bystanders;  ///< by RunContext::outages
-  Sums before_surges;
   LossySlots lossy;
   std::vector<LossySlots> lossy_in_surges;
   std::array<std::uint64_t, kCauseNames.size()> missed_slots{};

@@ -80,7 +80,6 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
   for (const Event& event : scenario.events) {
     if (event.action != Action::kSurge) continue;
     surges.emplace_back(event).end = std::min(event.end, scenario.duration);
-    first_surge = std::min(first_surge, event.start);
   }
 }
 
@@ -222,7 +221,6 @@ void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const S
     }
   }
   if (surges.empty()) return;
-  if (time < first_surge) findings.before_surges.merge(sums);
   for (std::size_t i = 0; i < surges.size(); ++i) {
     if (!surges[i].active_at(time)) continue;
     findings.surges[i].merge(sums);

@@ -38,7 +38,6 @@ class RunContext {
   Nanos last_power_cut_end = kLongAgo;
   std::vector<Fault> outages;  ///< of upper nodes; they and the surges end with the traffic at the latest
   std::vector<Event> surges;
-  Nanos first_surge = kNever;
 
   Findings no_findings() const;
   bool has_one_clock() const { return facts.clocks.empty(); }

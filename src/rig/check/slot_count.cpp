@@ -30,7 +30,6 @@ void SlotCount::add(Sums& sums, const Outcome& outcome) const {
   ++sums[static_cast<Sums::Field>(outcome.end)];
   sums[Sums::kPrbs] += outcome.prbs;
   if (outcome.first_offer) sums[Sums::kFirstOfferPrbs] += outcome.prbs;
-  if (outcome.first_try) sums[Sums::kFirstTryPrbs] += outcome.prbs;
   if (outcome.end == End::kRefused) {
     sums[Sums::kRefusedPrbs] += outcome.prbs;
     return;

@@ -86,12 +86,13 @@ WantedLoad::WantedLoad(const Scenario& scenario, Direction direction)
       end_(slot_at(scenario.duration) - kSlotsToBePlayedIn -
            (scenario.settings.tdd_pattern.empty() ? 0 : period_in_ticks(scenario.settings))) {}
 
-std::uint64_t WantedLoad::traced_prbs(CarrierId carrier) const {
+std::uint64_t WantedLoad::traced_prbs(CarrierId carrier, Slot from, Slot to) const {
+  if (!is_traced()) return 0;
   const protocol::Settings& settings = scenario_.settings;
   TraceCursor rows = scenario_.traffic.trace_rows->rows(settings.site_of_carrier(carrier));
   std::uint64_t prbs = 0;
-  for (const TraceRow* row = rows.peek(); row != nullptr && row->slot < end_; rows.pop(), row = rows.peek()) {
-    if (row->carrier == carrier % settings.carriers_per_site) prbs += row->prbs;
+  for (const TraceRow* row = rows.peek(); row != nullptr && row->slot < to; rows.pop(), row = rows.peek()) {
+    if (row->slot >= from && row->carrier == carrier % settings.carriers_per_site) prbs += row->prbs;
   }
   return prbs;
 }
@@ -100,9 +101,31 @@ double WantedLoad::usual_load(CarrierId carrier) const {
   return is_traced() ? 0 : carrier_load(scenario_, direction_, site_loads_, carrier);
 }
 
+double WantedLoad::demand(Nanos from, Nanos to) const {
+  const Slot first = slot_at(from);
+  const Slot end = std::max(first + 1, slot_at(std::min(to, scenario_.duration)));
+  double prbs = 0;
+  for (CarrierId carrier = 0; carrier < static_cast<CarrierId>(scenario_.settings.carriers()); ++carrier) {
+    const double load = model_of(scenario_, direction_, carrier, usual_load(carrier)).mean_load(first, end);
+    prbs += load * scenario_.settings.carrier(carrier).prbs_per_tick() +
+            static_cast<double>(traced_prbs(carrier, first, end)) / static_cast<double>(end - first);
+  }
+  return prbs;
+}
+
+double WantedLoad::usual_demand() const {
+  const Slot end = std::max<Slot>(1, slot_at(scenario_.duration));
+  double prbs = 0;
+  for (CarrierId carrier = 0; carrier < static_cast<CarrierId>(scenario_.settings.carriers()); ++carrier) {
+    prbs += usual_load(carrier) * scenario_.settings.carrier(carrier).prbs_per_tick() +
+            static_cast<double>(traced_prbs(carrier, 0, end)) / static_cast<double>(end);
+  }
+  return prbs;
+}
+
 WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier, std::span<const Retransmission> retransmissions,
                                      const std::set<Slot>& new_draws) const {
-  OfCarrier wanted{.prbs = is_traced() ? traced_prbs(carrier) : 0};
+  OfCarrier wanted{.prbs = traced_prbs(carrier, 0, end_)};
   const double load = usual_load(carrier);
   const TrafficModel model = model_of(scenario_, direction_, carrier, load);
   if (model.silent()) return wanted;

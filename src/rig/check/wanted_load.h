@@ -31,13 +31,18 @@ class WantedLoad {
   OfCarrier of(CarrierId carrier, std::span<const Retransmission> retransmissions = {},
                const std::set<Slot>& new_draws = {}) const;
 
+  /// The PRBs a slot that all devices want in the mean, whatever the pool makes of them: in a period, and
+  /// outside surges.
+  double demand(Nanos from, Nanos to) const;
+  double usual_demand() const;
+
   /// Of the traffic model's slots in the range, those that would have had data.
   void for_each_slot_with_data(CarrierId carrier, Slot from, Slot to,
                                const std::function<void(Slot)>& take) const;
 
  private:
   bool is_traced() const { return direction_ == Direction::kUplink && scenario_.traffic.trace_rows; }
-  std::uint64_t traced_prbs(CarrierId carrier) const;
+  std::uint64_t traced_prbs(CarrierId carrier, Slot from, Slot to) const;
   double usual_load(CarrierId carrier) const;
 
   const Scenario& scenario_;

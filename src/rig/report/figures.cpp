@@ -14,9 +14,6 @@ namespace {
 
 using Json = Report::Json;
 
-/// A quiet time shorter than this says too little about the usual demand.
-constexpr Nanos kShortestBaseline = millis(50);
-
 int pool_cores(const protocol::Settings& settings) { return settings.servers * settings.cores_per_server; }
 
 double played_share(const Findings& findings, Direction direction) {
@@ -172,16 +169,19 @@ Json site_figures(const RunContext& run, const Findings& findings) {
     const Sums& sums = findings.sites[site];
     int carriers = 0;
     double prbs = 0;
+    double in_uplink_slots = 0;
     for (int index = 0; index < settings.carriers_per_site; ++index) {
       const protocol::Carrier carrier = settings.carrier(site, index);
       carriers += carrier.prbs > 0 ? 1 : 0;
       prbs += carrier.prbs_per_tick();
+      in_uplink_slots += carrier.prbs_per_tick() * settings.slot_share(carrier, Direction::kUplink);
     }
     sites.push_back(
         {{"node", NodeId::site(site).name()},
          {"name", run.scenario.site_name(site)},
          {"carriers", carriers},
          {"offered_load", ratio(sums[Sums::kFirstOfferPrbs], prbs * ratio(run.scenario.duration, kSlotTime))},
+         {"slot_share", ratio(in_uplink_slots, prbs)},
          {"attempts", sums.attempts()},
          {"acked_mbps", 1000 * gbps(sums[Sums::kAckedBytes], run.scenario.duration)},
          {"refused_prb_share", share(sums, Sums::kRefusedPrbs, Sums::kPrbs)},
@@ -196,14 +196,12 @@ Json surge_figures(const RunContext& run, const Findings& findings, std::size_t 
   const Sums& sums = findings.surges[index];
   const Sums& bystanders = findings.bystanders[index];
   const Nanos length = surge.end - surge.start;
-  const double usual = run.first_surge >= kShortestBaseline
-                           ? load(run.settings, findings.before_surges[Sums::kFirstTryPrbs], run.first_surge)
-                           : run.scenario.traffic.uplink_load;
+  const WantedLoad wanted(run.scenario, Direction::kUplink);
   const double link_bytes = sum_over(run.facts.fronthaul.uplink_bytes_by_interval, surge.start, surge.end);
   const double busy = sum_over(run.facts.pool_busy_ns_by_interval, surge.start, surge.end);
   return {{"at_s", seconds(surge.start)},
           {"for_s", seconds(length)},
-          {"demand_ratio", ratio(load(run.settings, sums[Sums::kFirstTryPrbs], length), usual)},
+          {"demand_ratio", ratio(wanted.demand(surge.start, surge.end), wanted.usual_demand())},
           {"on_time_share", on_time_share(sums, 0)},
           {"on_time_share_pool", on_time_share(sums, sums[Sums::kSlotsRigLate])},
           {"admitted_gbps", gbps(sums[Sums::kAdmittedBytes], length)},

@@ -1,5 +1,7 @@
 #include "rig/sizing/estimator.h"
 
+#include <fmt/core.h>
+
 #include <numeric>
 
 #include "base/error.h"
@@ -45,8 +47,18 @@ Scenario sample_of(const Scenario& scenario, double cores) {
   return sample;
 }
 
-/// Nothing if its servers turn more than a little of the load away.
-std::optional<Spending> simulate_spending(const Scenario& scenario) {
+struct Sampled {
+  /// Nothing if more than a little of the load was turned away, since that load cost nothing.
+  std::optional<Spending> spending;
+  std::string blind_spot = {};  ///< as Estimator's
+};
+
+/// Whether dry runs refuse for it too.
+bool is_estimated(const std::string& cause) {
+  return cause.empty() || cause == "cores" || cause == "link" || cause == "site_link" || cause == "port";
+}
+
+Sampled simulate_spending(const Scenario& scenario) {
   constexpr double kMostTurnedAway = 0.02;
   sim::Simulator simulator(scenario);
   const auto sum = [&](node::Counter counter) {
@@ -66,37 +78,46 @@ std::optional<Spending> simulate_spending(const Scenario& scenario) {
   double pdus = 0;
   for (const auto& flows : load.sites)
     pdus += static_cast<double>(flows[0].all().size() + flows[1].all().size());
-  if (sum(node::Counter::refused_cores) + sum(node::Counter::downlink_shed) > kMostTurnedAway * pdus)
-    return std::nullopt;
-
+  const double turned_away = sum(node::Counter::refused_cores) + sum(node::Counter::downlink_shed);
   const double time = load.length() * scenario.simulation.slowdown;
   const double overhead = (sum(node::Counter::overhead_ns) - overhead_before) / time;
   const double jobs = (sum(node::Counter::busy_ns) - busy_before) / time - overhead;
+  const Trial trial = trial_of(scenario, simulator.check());
+  if (const std::string cause = main_cause(trial.refused_for);
+      trial.refused > kMostTurnedAway && !is_estimated(cause)) {
+    return {std::nullopt,
+            fmt::format(
+                "a simulated sample of the sites had {:.0f}% of its PRBs refused, mostly for the cause `{}`",
+                100 * trial.refused, cause)};
+  }
+  if (turned_away > kMostTurnedAway * pdus) return {};
+
   // So that a network with hardly any load is priced by the tables.
   constexpr double kPriorCores = 0.02;
   const MeanCores booked = mean_cores(scenario, load);
-  return Spending{(jobs + kPriorCores) / (booked.jobs + kPriorCores),
-                  std::min((overhead + kPriorCores) / (booked.packets + kPriorCores), 1.0),
-                  std::max(overhead - booked.packets, 0.0) / scenario.settings.sites};
+  return {Spending{(jobs + kPriorCores) / (booked.jobs + kPriorCores),
+                   std::min((overhead + kPriorCores) / (booked.packets + kPriorCores), 1.0),
+                   std::max(overhead - booked.packets, 0.0) / scenario.settings.sites}};
 }
 
-/// With more cores until they carry it. The tables stand if they never do.
-Spending spending_from(double cores, const std::function<Scenario(double cores)>& with_cores) {
+/// With more cores until they carry it.
+Sampled spending_from(double cores, const std::function<Scenario(double cores)>& with_cores) {
   constexpr int kMostTries = 3;
+  Sampled sampled;
   try {
-    for (int tries = 0; tries < kMostTries; ++tries) {
+    for (int tries = 0; tries < kMostTries && !sampled.spending; ++tries) {
       const Scenario scenario = with_cores(cores);
-      if (const auto spending = simulate_spending(scenario)) return *spending;
+      sampled = simulate_spending(scenario);
       cores = std::max(1.4 * cores, cores + scenario.settings.servers);
     }
   } catch (const InputError&) {
     // The search meets the same fault, and names it.
     return {};
   }
-  return {};
+  return sampled;
 }
 
-Spending of_a_pool(const Scenario& sample, int most_cores, double least_cores) {
+Sampled of_a_pool(const Scenario& sample, int most_cores, double least_cores) {
   return spending_from(least_cores, [&](double cores) {
     constexpr double kAnyGbps = 1000;
     const int servers = std::max(Shapes::kFewestServers, static_cast<int>(std::ceil(cores / most_cores)));
@@ -106,7 +127,7 @@ Spending of_a_pool(const Scenario& sample, int most_cores, double least_cores) {
 }
 
 /// Of the sample's middle site. A box shares its heartbeats and its polling with no other site.
-Spending of_a_box(const Scenario& sample) {
+Sampled of_a_box(const Scenario& sample) {
   return spending_from(2, [&](double with_its_twin) {
     return site_alone(parse_scenario(to_yaml(sample)), sample.settings.sites / 2,
                       static_cast<int>(with_its_twin / 2), 0);
@@ -146,13 +167,19 @@ Estimator::Estimator(const Scenario& scenario, Options options, int jobs)
   const double share = static_cast<double>(sample.settings.sites) / scenario.settings.sites;
   // Only a first guess, which decides no more than where the second simulation starts.
   constexpr double kCoresPerBooked = 4;
-  spending_ = of_a_pool(sample, options_.shapes.most_cores, kCoresPerBooked * booked * share);
-  of_a_box_ = of_a_box(sample);
+  // The tables stand if no sample is carried.
+  const auto sample_with = [&](double cores) {
+    const Sampled sampled = of_a_pool(sample, options_.shapes.most_cores, cores * share);
+    spending_ = sampled.spending.value_or(Spending{});
+    blind_spot_ = sampled.blind_spot;
+  };
+  sample_with(kCoresPerBooked * booked);
+  of_a_box_ = of_a_box(sample).spending.value_or(Spending{});
   of_a_box_.jobs = spending_.jobs;
   Runs runs(player(), jobs);
   const std::optional<double> least = least_cores(runs, options_);
   if (!least) return;
-  spending_ = of_a_pool(sample, options_.shapes.most_cores, *least * share);
+  sample_with(*least);
   options_.start = {.cores = *least};
   on_servers_.clear();
 }

@@ -19,6 +19,8 @@ class Estimator {
 
   /// With as many runs as an estimate has time for.
   const Options& options() const { return options_; }
+  /// Unless it is empty, why no estimate can be trusted: the pool refuses for something that dry runs lack.
+  const std::string& blind_spot() const { return blind_spot_; }
   Nanos run_length() const { return ticks_ * kSlotTime; }
   /// As sizing::play, for a scenario that trial.h has made of the first. Any threads may call it at once.
   /// For one that is made of another hour of the first's day, `hour` is a number of its own above 0.
@@ -54,6 +56,7 @@ class Estimator {
   Slot ticks_;
   Spending spending_;
   Spending of_a_box_;
+  std::string blind_spot_;
   Memo<LoadKey, Load> loads_;
   /// By the servers, their cores and ports, and the stretch.
   Memo<std::tuple<LoadKey, int, int, double, int>, Shortfall> on_servers_;

@@ -66,9 +66,10 @@ Json boxes_bill(const protocol::Settings& settings, const std::vector<int>& boxe
     int carriers = 0;
     for (int index = 0; index < settings.carriers_per_site; ++index)
       carriers += settings.carrier(site, index).prbs > 0 ? 1 : 0;
-    const int count = std::max(enough(boxes[site], prices.box_cores), enough(carriers, prices.box_carriers));
+    const int needed = boxes[site] + kOtherCoresOfABox;
+    const int count = std::max(enough(needed, prices.box_cores), enough(carriers, prices.box_carriers));
     machines += count;
-    cores += count * prices.box_cores.value_or(boxes[site] + kOtherCoresOfABox);
+    cores += count * prices.box_cores.value_or(needed);
   }
   return bill({{machines, prices.box}}, has_cores ? Figure(cores) : std::nullopt, 0, prices);
 }

@@ -39,7 +39,7 @@ class Tally {
            std::max(refused_, blank_) <= allowed();
   }
 
-  Verdict verdict(const Size& size) {
+  Verdict verdict(const Size& size) const {
     Verdict verdict = verdict_;
     verdict.size = size;
     verdict.held = may_hold();
@@ -47,7 +47,7 @@ class Tally {
     verdict.blank /= verdict.runs;
     if (verdict.unsound > batch_.may_be_unsound) return verdict;
     if (refused_ > allowed()) {
-      verdict.refused_for = main_cause();
+      verdict.refused_for = main_cause(causes_);
       verdict.note = fmt::format("{:.2g}% of PRBs were refused", 100 * verdict.refused);
       if (!verdict.refused_for.empty())
         verdict.note += ", mostly for the cause `" + verdict.refused_for + "`";
@@ -61,13 +61,6 @@ class Tally {
 
  private:
   double allowed() const { return batch_.share_of_limits * batch_.count; }
-
-  std::string main_cause() {
-    // A site's own limit only follows the servers' refusals.
-    causes_.erase("plan_limit");
-    const auto most = std::ranges::max_element(causes_, {}, [](const auto& cause) { return cause.second; });
-    return most == causes_.end() || most->second == 0 ? "" : most->first;
-  }
 
   const Batch& batch_;
   Verdict verdict_;

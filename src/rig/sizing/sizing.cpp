@@ -48,6 +48,16 @@ void count_spoilt_runs(Verdict& verdict) {
   verdict.note = verdict.why_spoilt;
 }
 
+bool has_room_to_spare(const Verdict& verdict) {
+  return verdict.held && verdict.failures == 0 && verdict.strain() <= kFinalShareOfLimits;
+}
+
+/// Whether `size` has no more of anything.
+bool is_within(const Size& size, const Size& other) {
+  return size.servers <= other.servers && size.cores() <= other.cores() && size.gbps <= other.gbps &&
+         size.site_gbps <= other.site_gbps && size.port_gbps <= other.port_gbps;
+}
+
 class Search {
  public:
   Search(Runs& runs, const Options& options)
@@ -58,14 +68,14 @@ class Search {
 
   std::optional<double> cores_alone() {
     if (!find_plenty().held) return std::nullopt;
-    return least_cores(runs_.play(plenty_, 0)).least;
+    return least_cores(runs_.play(plenty_.size, 0)).least;
   }
 
   Answer answer() {
     Answer found;
     found.check = find_plenty();
     if (!found.check.held) return found;
-    const Trial sample = runs_.play(plenty_, 0);
+    const Trial sample = runs_.play(plenty_.size, 0);
     auto link = std::async(std::launch::async, [&] { return least_link(sample); });
     auto site_link = std::async(std::launch::async, [&] { return least_site_link(); });
     found.cores = least_cores(sample);
@@ -154,16 +164,32 @@ class Search {
     return shapes.keeping(static_cast<int>(std::ceil(cores)), size);
   }
 
+  /// The pool on which the links are searched. More servers can refuse more, so fewer are tried too, unless
+  /// it has room to spare.
   Verdict find_plenty() {
-    double cores = 8 + options_.carriers / 8.0;
-    for (int doublings = 0;; ++doublings, cores *= 2) {
-      if (cores < options_.start.cores && doublings < kMostDoublings) continue;
-      plenty_ = keeping(cores, {.gbps = kPlentyGbps,
-                                .site_gbps = std::max(kPlentySiteGbps, options_.site_gbps),
-                                .port_gbps = std::max(kPortRates.back(), options_.port_gbps)});
-      Verdict verdict = judge("plenty", plenty_, batch_);
-      if (verdict.held || doublings == kMostDoublings) return verdict;
+    const auto judge_with = [&](double cores) {
+      return judge("plenty",
+                   keeping(cores, {.gbps = kPlentyGbps,
+                                   .site_gbps = std::max(kPlentySiteGbps, options_.site_gbps),
+                                   .port_gbps = std::max(kPortRates.back(), options_.port_gbps)}),
+                   batch_);
+    };
+    double first = 8 + options_.carriers / 8.0;
+    const double most = first * (1 << kMostDoublings);
+    while (first < options_.start.cores && first < most) first *= 2;
+    plenty_ = judge_with(first);
+    for (double cores = 2 * first; !plenty_.held && cores <= most; cores *= 2) plenty_ = judge_with(cores);
+    for (double cores = first / kStride; !has_room_to_spare(plenty_); cores /= kStride) {
+      const Verdict fewer = judge_with(cores);
+      if (fewer.held && (!plenty_.held || fewer.strain() < plenty_.strain())) plenty_ = fewer;
+      if (fewer.size.servers == keeping(1, {}).servers) break;
     }
+    return plenty_;
+  }
+
+  /// A pool that only just holds fails by chance at any rate, and that says nothing of its links.
+  bool is_fast_enough(const Verdict& verdict) const {
+    return verdict.held || (verdict.refused_for == "cores" && !has_room_to_spare(plenty_));
   }
 
   /// From `guess` in strides, and then by halves. `high` holds. An estimate of the `resource` is a better
@@ -177,8 +203,9 @@ class Search {
     for (double stride = is_estimated ? kStrideFromAnEstimate : kStride;
          need.least > std::max(floor, low * kPrecision); stride *= 1.1) {
       const Verdict verdict = judge(step, size_at(value), batch_);
-      (verdict.held ? need.least : low) = value;
-      if (!verdict.held) need.too_small = verdict;
+      const bool is_enough = resource == &Start::cores ? verdict.held : is_fast_enough(verdict);
+      (is_enough ? need.least : low) = value;
+      if (!is_enough) need.too_small = verdict;
       narrow(resource, low, need.least);
       value =
           low == 0 ? std::max(floor, value / stride) : std::min(low * stride, std::sqrt(low * need.least));
@@ -187,9 +214,9 @@ class Search {
   }
 
   Need least_cores(const Trial& sample) {
-    const auto size_at = [&](double cores) { return keeping(cores, plenty_); };
-    Need need = least("cores", 1, 1.4 * sample.busy_cores, options_.shapes.surviving_cores(plenty_), size_at,
-                      &Start::cores);
+    const auto size_at = [&](double cores) { return keeping(cores, plenty_.size); };
+    Need need = least("cores", 1, 1.4 * sample.busy_cores, options_.shapes.surviving_cores(plenty_.size),
+                      size_at, &Start::cores);
     need.least = options_.shapes.surviving_cores(size_at(need.least));
     return need;
   }
@@ -200,8 +227,8 @@ class Search {
       size.*rate = to_three_digits(gbps);
       return size;
     };
-    Need need =
-        least(step, kLeastGbps, guess, plenty_.*rate, size_at, rate == &Size::gbps ? &Start::gbps : nullptr);
+    Need need = least(step, kLeastGbps, guess, plenty_.size.*rate, size_at,
+                      rate == &Size::gbps ? &Start::gbps : nullptr);
     need.least = to_three_digits(need.least);
     return need;
   }
@@ -209,23 +236,23 @@ class Search {
   /// Bursts add to the mean of the uplink's slots as the square root of it.
   Need least_link(const Trial& sample) {
     const double mean = sample.gbps / options_.uplink_share;
-    return least_rate("shared link", &Size::gbps, mean + 2 * std::sqrt(mean), plenty_);
+    return least_rate("shared link", &Size::gbps, mean + 2 * std::sqrt(mean), plenty_.size);
   }
 
   std::optional<Need> least_site_link() {
-    Size size = plenty_;
+    Size size = plenty_.size;
     size.site_gbps = to_three_digits(options_.site_gbps / (1 + options_.margin));
-    if (judge("site link", size, batch_).held) return std::nullopt;
-    return least_rate("site link", &Size::site_gbps, options_.site_gbps, plenty_);
+    if (is_fast_enough(judge("site link", size, batch_))) return std::nullopt;
+    return least_rate("site link", &Size::site_gbps, options_.site_gbps, plenty_.size);
   }
 
   /// A port carries its server's share, so it is judged with the servers that are to be bought.
   std::optional<Need> least_port(Size size) {
-    size.gbps = plenty_.gbps;
-    size.site_gbps = plenty_.site_gbps;
+    size.gbps = plenty_.size.gbps;
+    size.site_gbps = plenty_.size.site_gbps;
     size.port_gbps = to_three_digits(options_.port_gbps / (1 + options_.margin));
     if (judge("port", size, batch_).held) return std::nullopt;
-    size.port_gbps = plenty_.port_gbps;
+    size.port_gbps = plenty_.size.port_gbps;
     if (!judge("port", size, batch_).held) return std::nullopt;
     return least_rate("port", &Size::port_gbps, options_.port_gbps, size);
   }
@@ -236,8 +263,8 @@ class Search {
   }
 
   /// A step more of the first thing with much more of which the worst run is relieved and the batch holds.
-  /// Nothing if there is no such thing.
-  std::optional<Size> grown(const Verdict& failed, const Batch& batch) {
+  /// Nothing if there is no such thing. The size that held so joins `ample`.
+  std::optional<Size> grown(const Verdict& failed, const Batch& batch, std::vector<Size>& ample) {
     const Size& size = failed.size;
     const auto with = [&](double cores, double gbps, double site_gbps = 1) {
       Size larger = size;
@@ -252,6 +279,7 @@ class Search {
     };
     // Ports come before cores, since more servers bring more ports too.
     std::vector<std::pair<Size, Size>> much_and_step = {{with(1, 1.5), with(1, kGrowth)}};
+    if (failed.refused_for != "cores") much_and_step.emplace_back(with(1, 4), with(1, kStride));
     if (may_blame_ports(size))
       much_and_step.emplace_back(with_ports(4 * size.port_gbps), with_ports(port_above(size.port_gbps)));
     much_and_step.emplace_back(with(2, 1), with(kGrowth, 1));
@@ -264,7 +292,9 @@ class Search {
     runs_.for_each(static_cast<int>(much_and_step.size()), [&](int index) { return !helps(index); });
     for (int index = 0; index < std::ssize(much_and_step); ++index) {
       const auto& [much, step] = much_and_step[index];
-      if (helps(index) && judge("much more", much, batch).held) return step;
+      if (!helps(index) || !judge("much more", much, batch).held) continue;
+      ample.push_back(much);
+      return step;
     }
     return std::nullopt;
   }
@@ -295,31 +325,94 @@ class Search {
     return size;
   }
 
-  Verdict check(std::string_view step, Size size) {
-    Batch batch = final_batch();
-    const auto to_the_limits = [&] { return Batch{batch.first, batch.count, batch.count / 20}; };
-    for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
+  /// Growth, and the fresh runs that it has left.
+  struct Growth {
+    std::string_view step;
+    Batch batch;
+    std::vector<Size> failed = {};
+    std::vector<Size> ample = {};
+
+    void take_fresh_runs() { batch.first += batch.count; }
+    Batch to_the_limits() const { return {batch.first, batch.count, batch.count / 20}; }
+  };
+
+  Verdict grow(Size size, Growth& growth) {
+    for (int round = 1; round < kMostChecks; ++round, growth.take_fresh_runs()) {
       if (options_.on_best && size.uplink_copies == 1 && size != with_margin(best_)) options_.on_best(size);
-      Verdict verdict = judge(step, size, batch);
+      Verdict verdict = judge(growth.step, size, growth.batch);
       if (verdict.held) return verdict;
-      std::optional<Size> larger = grown(verdict, batch);
+      growth.failed.push_back(size);
+      std::optional<Size> larger = grown(verdict, growth.batch, growth.ample);
       if (!larger) {
         // A crash refuses a little at any size, so there may be none with room to spare.
-        verdict = judge("no reserve", size, to_the_limits());
-        if (!verdict.held) larger = grown(verdict, to_the_limits());
+        verdict = judge("no reserve", size, growth.to_the_limits());
+        if (!verdict.held) larger = grown(verdict, growth.to_the_limits(), growth.ample);
         if (!larger && !verdict.held) larger = grown_by_cause(verdict);
         if (!larger) return verdict;
       }
       size = *larger;
     }
-    return judge(step, size, to_the_limits());
+    return judge(growth.step, size, growth.to_the_limits());
+  }
+
+  /// Growth may end at a size that fails, or that holds only on the whole, though a larger one did better.
+  Verdict best_of(Verdict last, Growth& growth) {
+    const auto is_sure = [&](const Verdict& one) {
+      return one.held && one.failures <= growth.batch.may_fail;
+    };
+    std::ranges::sort(growth.ample, {}, [](const Size& size) { return std::pair(size.cores(), size); });
+    for (const Size& size : growth.ample) {
+      if (is_sure(last)) break;
+      growth.take_fresh_runs();
+      const Verdict verdict = judge(growth.step, size, growth.to_the_limits());
+      if (is_sure(verdict) || (verdict.held && !last.held)) last = verdict;
+    }
+    return last;
+  }
+
+  /// Growth may have bought one thing while another was short. So it gives back cores, and then link, a
+  /// server or a fifth at a time, and no more than it added to `least`.
+  Verdict trimmed(Verdict held, const Size& least, Growth& growth) {
+    constexpr double kKept = 0.8;
+    const Shapes& shapes = options_.shapes;
+    const auto holds = [&](const Size& size) {
+      const auto covers = [&](const Size& failed) { return is_within(size, failed); };
+      if (size == held.size || std::ranges::any_of(growth.failed, covers)) return false;
+      growth.take_fresh_runs();
+      Verdict verdict = judge("less", size, growth.batch);
+      if (verdict.held) held = verdict;
+      return verdict.held;
+    };
+    const auto with_fewer_cores = [&] {
+      const int kept = shapes.surviving_cores(held.size);
+      const int fewer =
+          std::min(static_cast<int>(kKept * kept), kept - (shapes.whole_only ? shapes.most_cores : 1));
+      const Size size = shapes.keeping(std::max(fewer, shapes.surviving_cores(least)), held.size);
+      return size.cores() < held.size.cores() ? size : held.size;
+    };
+    const auto with_less_link = [&] {
+      Size size = held.size;
+      size.gbps = std::max(least.gbps, to_three_digits(kKept * size.gbps));
+      return size;
+    };
+    while (holds(with_fewer_cores())) {
+    }
+    while (holds(with_less_link())) {
+    }
+    return held;
+  }
+
+  Verdict check(std::string_view step, const Size& size) {
+    Growth growth{step, final_batch()};
+    const Verdict verdict = best_of(grow(size, growth), growth);
+    return verdict.held ? trimmed(verdict, size, growth) : verdict;
   }
 
   Runs& runs_;
   const Options& options_;
   Batch batch_;
   Start best_;
-  Size plenty_;
+  Verdict plenty_;
   std::mutex telling_;
   std::set<std::tuple<Size, int, double, std::optional<int>>> told_;
 };

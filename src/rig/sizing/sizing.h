@@ -66,10 +66,10 @@ struct Answer {
 
 /// Bisects the cores and the link apart, to within 4%, for sizes that hold over a step's runs together: a
 /// mean repeats better than the worst case. Adds the margin, and finds the ports for those servers. Then
-/// grows whatever strains the worst final run, until a fresh set holds with room to spare. A search assumes
-/// that more never holds less, but the final runs do not. Last, it does the same for two copies of the
-/// uplink, from twice that link. If the answer does not hold another of the day's loads, it searches again
-/// with that one too.
+/// grows whatever strains the worst final run, until a fresh set holds with room to spare, and takes back
+/// what it then does not need. A search assumes that more never holds less, but the final runs do not. Last,
+/// it does the same for two copies of the uplink, from twice that link. If the answer does not hold another
+/// of the day's loads, it searches again with that one too.
 Answer find_size(Runs& runs, const Options& options);
 
 /// Only its first step: the cores that must be left after the loss, if any are enough.

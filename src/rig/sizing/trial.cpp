@@ -144,6 +144,13 @@ void refuse_overfull_trace(const Scenario& scenario) {
 
 }  // namespace
 
+std::string main_cause(std::map<std::string, std::int64_t> refused_for) {
+  // A site's own limit only follows the servers' refusals.
+  refused_for.erase("plan_limit");
+  const auto most = std::ranges::max_element(refused_for, {}, [](const auto& cause) { return cause.second; });
+  return most == refused_for.end() || most->second == 0 ? "" : most->first;
+}
+
 Nanos run_length(const Scenario& scenario, Nanos wanted) {
   if (const auto& trace = scenario.traffic.trace_rows;
       trace && slot_start(trace->last_slot()) >= scenario.duration) {
@@ -290,9 +297,9 @@ Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
   return checked(alone);
 }
 
-Trial play(const Scenario& scenario) {
-  sim::Simulator simulator(scenario);
-  const Report report = simulator.check();
+Trial play(const Scenario& scenario) { return trial_of(scenario, sim::Simulator(scenario).check()); }
+
+Trial trial_of(const Scenario& scenario, const Report& report) {
   auto reasons = report.json.at("not_held_because").get<std::vector<std::string>>();
   std::string at_any_size;
   std::erase_if(reasons, [&](const std::string& reason) {
@@ -332,9 +339,9 @@ std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& siz
   const auto alone = strain_of(only_site(scenario, failed.worst_site), size, run, player);
   if (alone && *alone > 1 && (!failed.sound || *alone >= failed.strain() / 2)) {
     limits.push_back(fmt::format(
-        "One site{}{} is not held even with these servers to itself, since it is served by two of "
+        "One site{}{} is not held even with {} servers of {} cores to itself, since it is served by two of "
         "them, and on each its packets all pass through one core. Give its carriers to several radio units.",
-        kIsALimit, scenario.site_name(failed.worst_site)));
+        kIsALimit, scenario.site_name(failed.worst_site), size.servers, size.cores_per_server));
   }
   return limits;
 }

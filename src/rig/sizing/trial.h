@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "rig/report/report.h"
 #include "rig/scenario/scenario.h"
 
 /// One simulated run of a scenario at one size.
@@ -52,6 +53,9 @@ struct Trial {
   }
 };
 
+/// The commonest of Trial::refused_for, or nothing.
+std::string main_cause(std::map<std::string, std::int64_t> refused_for);
+
 /// The air time that a run needs. The model's traffic is the same throughout, so many short runs show more
 /// than a long one. That is `wanted`, if not 0.
 /// Events and traces are played whole.
@@ -89,6 +93,7 @@ Scenario site_alone(const Scenario& scenario, int site, int cores, int run);
 
 /// Judged as by the report's `held`, but for what no size can change.
 Trial play(const Scenario& scenario);
+Trial trial_of(const Scenario& scenario, const Report& report);
 using Play = std::function<Trial(const Scenario&)>;
 
 /// For a run of `with_a_loss` that `failed`: whether the MTU or a single site is to blame, in sentences.

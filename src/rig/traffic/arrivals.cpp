@@ -68,6 +68,15 @@ bool TrafficModel::silent() const {
   return std::ranges::all_of(steps_, [](const Step& step) { return step.load == 0; });
 }
 
+double TrafficModel::mean_load(Slot first, Slot end) const {
+  double sum = 0;
+  for (std::size_t index = 0; index + 1 < steps_.size(); ++index) {
+    const Slot slots = std::min(end, steps_[index + 1].from) - std::max(first, steps_[index].from);
+    sum += steps_[index].load * static_cast<double>(std::max<Slot>(slots, 0));
+  }
+  return sum / static_cast<double>(end - first);
+}
+
 int TrafficModel::draw_width(Random& random) const {
   return std::min(widest_, static_cast<int>(narrowest_ * std::exp(random.uniform() * log_width_range_)));
 }

@@ -16,6 +16,8 @@ class TrafficModel {
 
   /// No slot has any load.
   bool silent() const;
+  /// Over the slots from `first` up to `end`, which is later.
+  double mean_load(Slot first, Slot end) const;
   Direction direction() const { return direction_; }
 
  private:

@@ -373,8 +373,11 @@ TEST(Surge, IsMeasuredOverItsOwnWindow) {
     }
   }
   story.facts.fronthaul.uplink_bytes_by_interval.assign(100, 62'500'000);
+  story.scenario.traffic.uplink_load = 0.125;
+  story.scenario.traffic.site_skew = 0;
   const Report::Json surge = story.check().json["surges"].at(0);
-  EXPECT_DOUBLE_EQ(surge["demand_ratio"], 5);
+  EXPECT_DOUBLE_EQ(surge["demand_ratio"], 4.5)
+      << "what the devices want, and not the five times that were tried";
   EXPECT_DOUBLE_EQ(surge["on_time_share"], 379.0 / 380);
   EXPECT_DOUBLE_EQ(surge["bystander_refused_share"], 0.1);
   EXPECT_DOUBLE_EQ(surge["admitted_gbps"], 980 * 8e-8 * phy::short_block_bytes(Story::kPrbs, Story::kMcs));

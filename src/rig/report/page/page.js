@@ -150,8 +150,8 @@ function addSites() {
   const trouble = (s) => 1 - s.on_time_share + s.refused_prb_share + s.downlink_blank_share;
   for (const { report } of runs) {
     const sites = [...(report.sites ?? [])].sort((a, b) => trouble(b) - trouble(a) || b.acked_mbps - a.acked_mbps);
-    // As a sheet gives it: under TDD, of the uplink's own slots.
-    const load = (s) => percent(s.offered_load / (report.uplink.slot_share || 1));
+    // As a sheet gives it: under TDD, of the uplink's own slots. Earlier releases gave only the network's share.
+    const load = (s) => percent(s.offered_load / ((s.slot_share ?? report.uplink.slot_share) || 1));
     const rows = sites.map((s) => [s.name, s.carriers, load(s), `${s.acked_mbps.toFixed(1)} Mbit/s`,
       percent(s.on_time_share), percent(s.refused_prb_share), percent(s.downlink_blank_share)]);
     const heading = ["Site", "Carriers", "Uplink PRBs used", "Acknowledged", "On time", "PRBs refused", "Downlink blank"];
