@@ -74,7 +74,8 @@ using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
 
 struct SharedOptions {
   upper::Sender* sender = nullptr;
-  /// Of one site's log. A node that takes the site reads and replays up to this much first.
+  /// Of one site's log. A node that takes the site reads and replays up to this much first. A slow receiver
+  /// gets its checkpoints sooner, so that a replay takes about a quarter of a second.
   std::size_t checkpoint_bytes = std::size_t{1} << 20;
 };
 

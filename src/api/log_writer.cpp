@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "durable/backlog.h"
 #include "durable/log.h"
 #include "upper/lines.h"
 
@@ -14,8 +15,16 @@ namespace ranpool::durable {
 namespace {
 
 using Kind = Record::Kind;
+using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kMostCheckpointBytes = std::size_t{1} << 30;
+constexpr std::chrono::milliseconds kLongestReplay(250);
+
+Clock::duration time_of(const auto& work) {
+  const Clock::time_point began = Clock::now();
+  work();
+  return Clock::now() - began;
+}
 
 /// A log's first frame: this, the entries, and the program's checkpoint.
 struct Snapshot {
@@ -235,7 +244,6 @@ std::size_t LogWriter::unsynced() {
     waiting_.add(of_slot_);
   }
   of_slot_.clear();
-  waiting_calls_ = calls_;
   // A record says as much, and a program's own Application around this one may not pass `resume` on.
   may_resume_ |= has_records_;
   wake_.notify_one();
@@ -288,10 +296,14 @@ void LogWriter::serve(Log& log, const std::function<Receiver&()>& receiver) {
   found_ = std::move(found);
   served_sites_ = std::move(served);
   const auto is_to_resume = [&] { return may_resume_ && !has_resumed_; };
+  Backlog backlog;
   Batch batch;
+  Clock::duration unsaved_play{};
+  Clock::duration last_checkpoint{};
   for (bool is_last = false; !is_last; batch.clear(), lock.lock()) {
-    wake_.wait_for(lock, kBetweenChecks,
-                   [&] { return !waiting_.empty() || is_to_resume() || is_finishing_ || is_abandoned_; });
+    wake_.wait_for(lock, kBetweenChecks, [&] {
+      return !backlog.empty() || !waiting_.empty() || is_to_resume() || is_finishing_ || is_abandoned_;
+    });
     // Before the notes, so that a node whose receiver fails takes no turn from the site's last node.
     if (is_to_resume()) {
       lock.unlock();
@@ -300,19 +312,29 @@ void LogWriter::serve(Log& log, const std::function<Receiver&()>& receiver) {
       has_resumed_ = true;
     }
     if (is_abandoned_) return;
-    std::swap(batch, waiting_);
-    const std::uint64_t calls = waiting_calls_;
-    is_last = is_finishing_;
+    if (backlog.empty()) backlog.refill(waiting_);
+    const bool is_all = is_finishing_ && waiting_.empty();
     lock.unlock();
-    const auto next_sync = std::chrono::steady_clock::now() + sync_interval_;
+    const std::size_t calls = backlog.cut(batch);
+    is_last = is_all && backlog.empty();
+    const auto next_sync = Clock::now() + sync_interval_;
     batch.empty() ? log.check_claim() : log.append(batch);
     lock.lock();
-    synced_calls_ = calls;
+    synced_calls_ += calls;
     lock.unlock();
-    batch.for_each([&](Bytes body) { open.play(body); });
+    const Clock::duration play = time_of([&] { batch.for_each([&](Bytes body) { open.play(body); }); });
+    // Until then it has taken nothing.
+    if (open.has_resumed()) backlog.on_played(calls, play);
+    unsaved_play += play;
+    // An heir replays all since the checkpoint before it serves, and is given up if that takes seconds.
+    const bool is_long =
+        is_shared_ && unsaved_play > std::max<Clock::duration>(kLongestReplay, 10 * last_checkpoint);
     // A checkpoint writes the ledgers whole, and they may outgrow the log.
-    if (is_last || log.appended() > std::max<std::uint64_t>(checkpoint_bytes_, open.ledger_bytes()))
-      open.checkpoint();
+    if (is_last || is_long ||
+        log.appended() > std::max<std::uint64_t>(checkpoint_bytes_, open.ledger_bytes())) {
+      last_checkpoint = time_of([&] { open.checkpoint(); });
+      unsaved_play = {};
+    }
     // Not on `wake_`, which each slot's calls would end.
     if (!is_last) std::this_thread::sleep_until(next_sync);
   }

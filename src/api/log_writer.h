@@ -92,7 +92,6 @@ class LogWriter {
   std::optional<std::map<int, std::vector<upper::Entry>>> found_;
   std::set<int> served_sites_;  ///< of `found_`
   Batch waiting_;
-  std::uint64_t waiting_calls_ = 0;
   std::uint64_t synced_calls_ = 0;
   std::exception_ptr failure_;
 };

@@ -46,6 +46,15 @@ void Batch::add(Bytes first, Bytes second) {
 
 void Batch::add(const Batch& more) { bytes_.insert(bytes_.end(), more.bytes_.begin(), more.bytes_.end()); }
 
+std::size_t Batch::add_some(const Batch& from, std::size_t& at, std::size_t most) {
+  const std::size_t first = at;
+  std::size_t frames = 0;
+  for (; frames < most && at < from.bytes(); ++frames) at += frame_bytes(head_at(from.bytes_, at).size);
+  const Bytes taken = Bytes(from.bytes_).subspan(first, at - first);
+  bytes_.insert(bytes_.end(), taken.begin(), taken.end());
+  return frames;
+}
+
 Bytes Batch::place(std::uint64_t salt, std::uint64_t offset, std::uint64_t synced) {
   for (std::size_t at = 0; at < bytes_.size();) {
     FrameHead head = head_at(bytes_, at);

@@ -33,8 +33,11 @@ class Batch {
   /// One frame of these two parts. With nothing, a seal.
   void add(Bytes first, Bytes second = {});
   void add(const Batch& more);
+  /// Up to `most` frames of `from`, from the byte `at` on, which it moves past them. Returns how many.
+  std::size_t add_some(const Batch& from, std::size_t& at, std::size_t most);
   void clear() { bytes_.clear(); }
   bool empty() const { return bytes_.empty(); }
+  std::size_t bytes() const { return bytes_.size(); }
   /// Returns the bytes to write at that offset, of a file that is synced so far.
   Bytes place(std::uint64_t salt, std::uint64_t offset, std::uint64_t synced);
   void for_each(const std::function<void(Bytes body)>& visit) const;

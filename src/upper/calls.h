@@ -26,6 +26,7 @@ class Calls {
   Number add() { return ++last_; }
   Number last() const { return last_; }
   bool is_synced(Number call) const { return call <= synced_; }
+  Number synced() const { return synced_; }
 
   /// Once a slot. It does so for each site too.
   void look();

@@ -45,9 +45,9 @@ void Seat::note_answer(bool has_come, std::string_view task) {
 }
 
 void Seat::watch_syncs() {
-  const bool is_synced = !link_ || shared_.calls.is_synced(awaited_call_);
-  unsynced_for_ = is_synced ? 0 : unsynced_for_ + 1;
-  if (is_synced) awaited_call_ = shared_.calls.last();
+  const Calls& calls = shared_.calls;
+  const bool has_moved = std::exchange(synced_call_, calls.synced()) != calls.synced();
+  unsynced_for_ = !link_ || has_moved || calls.is_synced(calls.last()) ? 0 : unsynced_for_ + 1;
 }
 
 void Seat::serve(Slot first_slot) {

@@ -78,8 +78,8 @@ class Seat {
   bool is_reading_ = false;
   bool is_serving_ = false;
   Slot waited_ = 0;  ///< for the application to answer
-  Calls::Number awaited_call_ = 0;
-  Slot unsynced_for_ = 0;  ///< that call
+  Calls::Number synced_call_ = 0;
+  Slot unsynced_for_ = 0;  ///< the call after it
   // As the last link knew them.
   protocol::Pair pair_;
   RunId run_ = 0;

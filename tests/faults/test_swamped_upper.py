@@ -1,6 +1,6 @@
 """A surge at one site takes little from the others, also where their upper node is what it overloads."""
 
-from harness import FaultTest, Pool, now, stretched
+from harness import FaultTest, Pool, now, open_bug, stretched
 from harness.system import TIME_SCALE
 
 
@@ -32,6 +32,23 @@ class SwampedUpper(FaultTest):
         pool.upper.turn(work_us=int(block_us * TIME_SCALE))
         surging.turn(load=1)
         self.assertGreater(aired_a_second(), 0.8 * before)
+
+    @open_bug("T8504")
+    def test_rebooted_sites_backlog_leaves_another_sites_downlink_on_the_air(self) -> None:
+        pool = self.serving(Pool(sites=2))
+        rebooted, quiet = pool.sites
+        quiet.turn(load=0)
+        pool.kill(pool.upper)
+        pool.serve(600, rebooted)
+        pool.power_off(rebooted)
+        since = now()
+        pool.upper.turn(work_us=int(1000 * TIME_SCALE))
+        pool.start()
+        pool.until("the backlog comes", lambda: pool.upper.count("deliver", "in_doubt", since=since) >= 500)
+        times = [call.time for call in pool.upper.records("deliver", "in_doubt", since=since)]
+        first, last = times[100], times[499]
+        aired = sum(one.time < last for one in quiet.records("air", since=first))
+        self.assertGreater(aired, 0.5 * 2000 * (last - first))
 
     def test_sites_refuse_what_a_slow_application_cannot_take_until_it_can(self) -> None:
         pool = self.serving(Pool())

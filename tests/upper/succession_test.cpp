@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/inquiry_messages.h"
+#include "support/open_bug.h"
 #include "support/stage.h"
 #include "upper/refusal.h"
 
@@ -41,8 +42,16 @@ class SharingApplication final : public fake::MemoryApplication {
     MemoryApplication::note(entry, now);
     ++unsynced_[static_cast<int>(entry.site)];
   }
-  std::size_t unsynced(Nanos /*now*/) override {
+  std::optional<std::vector<Entry>> ledger(int site) override {
+    if (on_reading) on_reading(site);
+    return MemoryApplication::ledger(site);
+  }
+  std::size_t unsynced(Nanos now) override {
     for (auto& [site, calls] : unsynced_) {
+      if (site == 0 && calls > 0 && time_to_sync_a_call > 0) {
+        if (slot_at(now) % slot_at(time_to_sync_a_call) == 0) --calls;
+        continue;
+      }
       if (calls == 0 || hung.contains(site) || broken.contains(site) || has_lost(site)) continue;
       storage_.ledgers[site] = ledgers[site];
       calls = 0;
@@ -54,6 +63,8 @@ class SharingApplication final : public fake::MemoryApplication {
   std::set<int> broken;
   std::set<int> hung;
   Slot slots_to_resume_the_first = 0;
+  Nanos time_to_sync_a_call = 0;  ///< of the first site
+  std::function<void(int site)> on_reading;
   std::map<int, int> claims;
 
  private:
@@ -246,6 +257,27 @@ TEST_F(Heirs, ASiteWhoseSyncHangsGoesToAnotherNode) {
   applications[1].hung = {0};
   EXPECT_THAT(after(millis(2900)), ElementsAre(0, 2, 2));
   EXPECT_THAT(after(millis(300)), ElementsAre(0, 1, 3));
+}
+
+TEST_F(Heirs, ASiteWhoseCallsAreSyncedSlowlyStays) {
+  applications[0].time_to_sync_a_call = millis(2500);
+  start_sites();
+  EXPECT_THAT(after(millis(9000)), ElementsAre(2, 1, 1));
+  EXPECT_EQ(applications[1].claims[0] + applications[2].claims[0], 0);
+}
+
+TEST_F(Heirs, ALedgerThatTakesLongToReadMovesItsSiteTwiceAtMost) {
+  const test::OpenBug open("H8508");
+  for (int upper = 0; upper < kUppers; ++upper) {
+    applications[upper].on_reading = [this, upper](int site) {
+      if (site == 0) stage.stall(NodeId::upper(upper), stage.now() + millis(100));
+    };
+  }
+  kill(0);
+  stage.run_for(millis(100));
+  start(0);
+  stage.run_for(millis(2000));
+  EXPECT_LE(applications[0].claims[0] + applications[1].claims[0] + applications[2].claims[0], 1 + 2);
 }
 
 TEST_F(Heirs, AnApplicationThatIsSlowOnEveryNodeGetsDone) {

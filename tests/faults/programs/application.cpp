@@ -106,11 +106,12 @@ class Recorder final : public upper::Application {
   }
 
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos /*now*/) override {
-    if (const int work_us = program_.whole("work_us"); work_us > 0) usleep(work_us);
+    work();
     take("deliver", block, {}, entry);
   }
 
   void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos /*now*/) override {
+    work();
     take("in_doubt", block, {}, entry);
   }
 
@@ -174,6 +175,10 @@ class Recorder final : public upper::Application {
   }
 
  private:
+  void work() const {
+    if (const int work_us = program_.whole("work_us"); work_us > 0) usleep(work_us);
+  }
+
   void called(const upper::Entry& entry) {
     note(entry, 0);
     ++now_.calls;
