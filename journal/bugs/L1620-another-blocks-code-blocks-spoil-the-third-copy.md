@@ -8,10 +8,12 @@
 
 **Cause.** Code blocks that had passed stayed passed from one combination of attempts to the next. An earlier combination passed a part of the other block, so the one that had given the ACK was never tried from a clean state.
 
-**Fix.** Each combination is decoded afresh and to its end, and every version of each code block is kept. If no combination passes alone, the block is put together from the decodings that agree, and then from up to 256 other mixtures.
+**Fix.** Each combination is decoded afresh and to its end, and every version of each code block is kept. If no combination passes alone, the block is put together from the decodings that agree, and then from up to 256 other mixtures. Those begin with the *overlays*: one decoding with its holes filled from a second, and so on. A server keeps what it passes first, so the block that it acknowledged is one of those.
 A record that a server cannot load now counts as a failure too, so `RanpoolThirdCopyDoesNotDecode` pages for it.
 
-**Limit.** The search is complete for an ACK that came from one decoding, and for up to eight code blocks with two versions each. Each further mixture would add a chance of 2^-24 that a wrong standard block passes. Beyond that, the same alert fires.
+**Limit.** The search is complete unless the decodings give over 256 whole overlays, or over 1,024 with the partial ones. Each further mixture would add a chance of 2^-24 that a wrong standard block passes. Beyond that, the same alert fires.
+
+The first fix had no overlays, and counted through the mixtures in order. With over eight code blocks, it missed a block whose two decodings shared no code block, beside another block's two. That was reproduced in the unit test, and not on the real programs.
 
 **Test.** `custody.LastCopy.CodeBlocksOfAnotherBlockDoNotSpoilIt` and `server.Readings.*`. The two plays that found it now miss no block.
 

@@ -38,5 +38,13 @@ TEST(Readings, AWideBlockIsPutTogetherFromTheDecodingsThatAgree) {
 
 TEST(Readings, EveryMixtureOfEightCodeBlocksIsTried) { EXPECT_TRUE(finds_block_b(60, {"ab", "ba"})); }
 
+// L1620
+TEST(Readings, AWideBlockIsFoundThoughNoTwoOfItsDecodingsShareACodeBlock) {
+  EXPECT_TRUE(finds_block_b(273, {"a-", "-a", "b-", "-b"}));
+  EXPECT_TRUE(finds_block_b(273, {"a---", "-a--", "--a-", "---a", "b---", "-b--", "--b-", "---b"}));
+  // The server that gave the ACK kept what it had passed first.
+  EXPECT_TRUE(finds_block_b(273, {"aa", "a-", "b-", "ab"}));
+}
+
 }  // namespace
 }  // namespace ranpool::server

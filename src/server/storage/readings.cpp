@@ -7,7 +7,9 @@ namespace {
 constexpr std::size_t kMostVersions = 16;
 constexpr std::size_t kMostDecodings = 32;
 // A wrong mixture passes a standard block's CRC once in 2^24 tries.
-constexpr int kMostMixtures = 256;
+constexpr std::size_t kMostMixtures = 256;
+// Bounds the time of one search.
+constexpr std::size_t kMostOverlays = 1024;
 
 }  // namespace
 
@@ -59,10 +61,28 @@ Readings::Choice Readings::complete(Choice choice) const {
   }
 }
 
+bool Readings::lacks_a_code_block() const {
+  return std::ranges::any_of(versions_, [](const auto& known) { return known.empty(); });
+}
+
+// A server keeps each code block from the first decoding that passes it. So the block that it acknowledged is
+// one decoding with its holes filled from a second, those that are left from a third, and so on.
+std::vector<Readings::Choice> Readings::overlays() const {
+  std::vector<Choice> all(1, Choice(versions_.size()));
+  std::set<Choice> seen(all.begin(), all.end());
+  for (std::size_t next = 0; next < all.size() && all.size() < kMostOverlays; ++next) {
+    for (Choice filled : decodings_) {
+      std::ranges::transform(all[next], filled, filled.begin(),
+                             [](std::uint8_t kept, std::uint8_t later) { return kept != 0 ? kept : later; });
+      if (seen.insert(filled).second) all.push_back(std::move(filled));
+    }
+  }
+  std::erase_if(all, [](const Choice& choice) { return std::ranges::count(choice, 0) > 0; });
+  return all;
+}
+
 bool Readings::try_one(const Choice& choice, const phy::Progress& progress, const Check& passes) {
-  if (std::ranges::any_of(versions_, [](const auto& known) { return known.empty(); }) ||
-      !tried_.insert(choice).second)
-    return false;
+  if (lacks_a_code_block() || !tried_.insert(choice).second) return false;
   for (std::size_t index = 0; index < choice.size(); ++index) {
     const Bytes bytes = versions_[index][choice[index] - 1];
     copy_bytes(bytes, progress.block().data() + index * bytes.size());
@@ -76,11 +96,16 @@ bool Readings::try_latest(const phy::Progress& progress, const Check& passes) {
 }
 
 bool Readings::try_all(const phy::Progress& progress, const Check& passes) {
+  if (lacks_a_code_block()) return false;
   for (const Choice& decoding : decodings_) {
     if (try_one(complete(decoding), progress, passes)) return true;
   }
+  const std::size_t enough = tried_.size() + kMostMixtures;
+  for (const Choice& overlay : overlays()) {
+    if (tried_.size() < enough && try_one(overlay, progress, passes)) return true;
+  }
   Choice choice(versions_.size(), 1);
-  for (int left = kMostMixtures; left > 0; --left) {
+  for (std::size_t left = kMostMixtures; left > 0 && tried_.size() < enough; --left) {
     if (try_one(choice, progress, passes)) return true;
     std::size_t index = 0;
     for (; index < choice.size() && choice[index] >= versions_[index].size(); ++index) choice[index] = 1;

@@ -27,6 +27,9 @@ class Readings {
   using Choice = std::vector<std::uint8_t>;
 
   Choice complete(Choice choice) const;
+  bool lacks_a_code_block() const;
+  /// The whole blocks that an ACK may have been for, those of the fewest decodings first.
+  std::vector<Choice> overlays() const;
   bool try_one(const Choice& choice, const phy::Progress& progress, const Check& passes);
 
   std::vector<std::vector<std::vector<std::uint8_t>>> versions_;  ///< by code block
