@@ -21,5 +21,26 @@ TEST(Harq, EightTransmissionsNeedLessSignalThanFour) {
   EXPECT_TRUE(passes(8, snr_db - 1)) << snr_db;
 }
 
+// It needs 6 dB by Shannon's bound.
+TEST(NeighbouringPilotSymbols, PassAStillChannelAsOneOfThemDoes) {
+  config::Deployment deployment = pool_for_a_du();
+  deployment.settings.phy.antennas = 2;
+  StagedDu du(deployment);
+  const auto failures = [&](unsigned dmrs_symb_pos) {
+    int count = 0;
+    for (int block = 0; block < 60; ++block) {
+      PuschPdu pdu = du.grant();
+      pdu.rb_size = 2;
+      pdu.tb_size = 80;
+      pdu.dmrs_symb_pos = dmrs_symb_pos;
+      count += du.try_once(pdu, {.snr_db = 10}) == Status::kOk ? 0 : 1;
+    }
+    return count;
+  };
+  EXPECT_EQ(failures(0b0100), 0);
+  const test::OpenBug open_bug("T8409");
+  EXPECT_EQ(failures(0b1100), 0);
+}
+
 }  // namespace
 }  // namespace ranpool::du
