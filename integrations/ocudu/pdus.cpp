@@ -1,5 +1,6 @@
 #include "pdus.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include <ocudu/ran/pusch/ulsch_info.h>
@@ -25,6 +26,12 @@ unsigned bits_of(const Mask& mask) {
 
 /// OCUDU gives a power as so many dB below that of the SSS.
 float amplitude_of(float db_below) { return std::pow(10.0F, -db_below / 20); }
+
+bool is_interleaved(const Pdsch& pdsch) {
+  if (pdsch.freq_alloc.is_contiguous()) return false;
+  const auto crbs = pdsch.freq_alloc.get_crb_indices(pdsch.bwp_start_rb, pdsch.bwp_size_rb);
+  return !std::is_sorted(crbs.begin(), crbs.end());
+}
 
 du::Uci coded_uci(const du::PuschPdu& pdu, const Allocation& allocation, const Grant& grant) {
   ocudu::ulsch_configuration ulsch{};
@@ -59,7 +66,7 @@ const char* lacking_for(const Allocation& allocation, const Grant& grant) {
   if (dmrs != nullptr && dmrs->dmrs != ocudu::dmrs_config_type::type1) return "DM-RS of type 2";
   if (allocation.cp != ocudu::cyclic_prefix::NORMAL) return "the extended prefix";
   if (allocation.slot_offset != 0) return "a satellite cell's slot offset";
-  if (!grant.codeword) return "a PUSCH without data";
+  if (!allocation.freq_alloc.is_contiguous()) return "scattered PRBs";
   if (grant.context.n_rapid) return "two-step random access";
   // Its size is known only once part 1 is decoded, and the pool is told all sizes with the grant.
   if (!grant.uci.csi_part2_size.entries.empty()) return "CSI part 2";
@@ -71,7 +78,7 @@ const char* lacking_for(const Pdsch& pdsch) {
   if (pdsch.cp != ocudu::cyclic_prefix::NORMAL) return "the extended prefix";
   if (pdsch.codewords.size() != 1) return "two codewords";
   if (pdsch.ptrs) return "PT-RS";
-  if (!pdsch.freq_alloc.is_contiguous()) return "interleaved or scattered PRBs";
+  if (is_interleaved(pdsch)) return "interleaved PRBs";
   if (pdsch.precoding_and_beamforming.get_nof_prg() != 1) return "precoding by subband";
   if (pdsch.precoding_and_beamforming.get_nof_beams() > du::kMaxPorts) return "more than four ports";
   return nullptr;

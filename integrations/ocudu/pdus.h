@@ -15,6 +15,10 @@ using Pdsch = ocudu::pdsch_processor::pdu_t;
 const char* lacking_for(const Allocation& allocation, const Grant& grant);
 const char* lacking_for(const Pdsch& pdsch);
 
+inline std::string reason_for(const char* lacking) {
+  return std::string("the pool does not serve ") + lacking;
+}
+
 du::PuschPdu translate(const Allocation& allocation, const Grant& grant, int tb_size);
 du::PdschPdu translate(const Pdsch& pdsch, int tb_size);
 

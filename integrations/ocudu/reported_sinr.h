@@ -1,6 +1,8 @@
 #pragma once
 
 #include <limits>
+#include <set>
+#include <utility>
 
 namespace ranpool::connector {
 
@@ -14,5 +16,27 @@ float sinr_to_report(const Result& result) {
   constexpr float kInfinity = std::numeric_limits<float>::infinity();
   return result.pdu.is_msg3 ? kInfinity : -kInfinity;
 }
+
+/// One cell's blocks that have had a transmission which the pool did not serve. OCUDU goes on to the next
+/// redundancy version all the same, which may not pass without the first, however good the link is.
+class UnservedBlocks {
+ public:
+  /// Takes each `du::PuschResult` in turn, and makes such a block's later failures read as unserved too.
+  template <typename Result>
+  void excuse(Result& result) {
+    using Status = decltype(result.status);
+    const std::pair process(result.pdu.rnti, result.pdu.harq_process_id);
+    if (result.pdu.new_data || result.status == Status::kOk) processes_.erase(process);
+    if (result.status == Status::kOk) return;
+    if (result.status != Status::kCrcFailed) {
+      processes_.insert(process);
+    } else if (processes_.count(process) != 0) {
+      result.status = Status::kMissed;
+    }
+  }
+
+ private:
+  std::set<std::pair<int, int>> processes_;
+};
 
 }  // namespace ranpool::connector

@@ -45,11 +45,11 @@ UciReceiver::UciReceiver(const ocudu::upper_phy_factory_configuration& config)
   const auto scramblers = ocudu::create_pseudo_random_generator_sw_factory();
   const auto port_estimators = ocudu::create_port_channel_estimator_factory_sw(
       ocudu::create_time_alignment_estimator_dft_factory(dfts));
+  // The MCS follows the pool's receiver, which allows for a frequency offset, whatever OCUDU's own would do.
   const auto estimators = ocudu::create_dmrs_pusch_estimator_factory_sw(
       scramblers, ocudu::create_low_papr_sequence_generator_sw_factory(), port_estimators, this_thread_,
       config.nof_rx_ports, ocudu::port_channel_estimator_fd_smoothing_strategy::filter,
-      ocudu::port_channel_estimator_td_interpolation_strategy::average,
-      config.pusch_channel_estimator_compensate_cfo);
+      ocudu::port_channel_estimator_td_interpolation_strategy::interpolate, /*compensate_cfo=*/true);
   const auto decoders = ocudu::create_uci_decoder_factory_generic(
       ocudu::create_short_block_detector_factory_sw(), ocudu::create_polar_factory_sw(),
       ocudu::create_crc_calculator_factory_sw(config.crc_calculator_type));

@@ -10,6 +10,7 @@
 #include <ocudu/support/memory_pool/bounded_object_pool.h>
 
 #include "pdus.h"
+#include "reported_sinr.h"
 #include "slot_clock.h"
 #include "tally.h"
 #include "uci_receiver.h"
@@ -39,6 +40,7 @@ class Uplink {
  private:
   using Key = std::pair<du::Slot, int>;  ///< the slot and the RNTI
   struct Transmission {
+    const char* lacking = nullptr;
     ocudu::pusch_processor_result_notifier* notifier = nullptr;
     Ue* ue = nullptr;
     std::optional<du::PuschResult> result;
@@ -57,6 +59,7 @@ class Uplink {
   std::mutex mutex_;
   std::condition_variable reported_;
   std::map<Key, Transmission> open_;
+  UnservedBlocks unserved_;
   std::unordered_map<int, du::Slot> last_pass_;  ///< by RNTI
   int awaited_ = 0;                              ///< received, and not yet reported
   bool is_stopped_ = false;

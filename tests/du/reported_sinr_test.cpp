@@ -40,5 +40,24 @@ TEST(OcuduSinr, DoesNotMakeAnUnservedMsg3SeemUnsent) {
   for (const Status status : kUnserved) EXPECT_GT(reported(status, true), 0);
 }
 
+// W8407
+TEST(OcuduSinr, IsSkippedTooForTheLaterFailuresOfABlockThatWasNotServed) {
+  UnservedBlocks blocks;
+  const auto counts = [&](int process, bool new_data, Status status) {
+    du::PuschResult result{.status = status, .sinr_db = 20};
+    result.pdu.harq_process_id = process;
+    result.pdu.new_data = new_data;
+    blocks.excuse(result);
+    return std::isfinite(sinr_to_report(result));
+  };
+  for (const Status status : kUnserved) {
+    EXPECT_FALSE(counts(0, true, status));
+    EXPECT_TRUE(counts(1, false, Status::kCrcFailed));
+    for (int again = 0; again < 3; ++again) EXPECT_FALSE(counts(0, false, Status::kCrcFailed));
+    EXPECT_TRUE(counts(0, true, Status::kCrcFailed));
+    EXPECT_TRUE(counts(0, false, Status::kCrcFailed));
+  }
+}
+
 }  // namespace
 }  // namespace ranpool::connector
