@@ -61,7 +61,7 @@ void pool_keys(D& s, const Key& key) {
   key("fronthaul.site_gbps", pool.site_gbps, kGbps);
   key("fronthaul.buffer_kb", pool.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
   key("fronthaul.distance_km", pool.fibre_delay, Number{0, 2000, kKilometres});
-  key("fronthaul.mtu", pool.mtu, Whole{1280, 65'000});
+  key("fronthaul.mtu", pool.mtu, Whole{protocol::Settings::kLeastMtu, 65'000});
   key("fronthaul.transport", s.transport, Choice{"udp", "dpdk"});
   key("fronthaul.vlan", s.vlan, Or<Whole>{"none", {0, 4094}});
   key("fronthaul.priority", s.priority, Whole{0, 63});

@@ -31,7 +31,6 @@ struct FreedCopies {
 /// site has been told that all of its earlier blocks are safe.
 struct FreedSamples {
   static constexpr std::uint8_t kType = 212;
-  static constexpr std::size_t kEnough = 94;  ///< they fit the smallest datagram
   AskFreed asked;
   RunId run = 0;
   Warrant::Number warrant = 0;

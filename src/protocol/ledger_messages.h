@@ -80,16 +80,18 @@ struct Recorded {
 struct Roll {
   static constexpr std::uint8_t kType = 134;
   std::uint32_t number = 0;
+  std::uint8_t pages = 0;  ///< of RolledLives. The site takes the roll only once it has them all
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(number, length); }
+  constexpr auto fields() { return std::tie(number, pages, length); }
 };
 
-/// Upper node, just before that Roll: the latest life that it knows of each server, or 0.
+/// Upper node, just before that Roll: the latest life that it knows of each server of a page, or 0.
 struct RolledLives {
   static constexpr std::uint8_t kType = 160;
   std::uint32_t number = 0;
+  std::uint8_t page = 0;  ///< see kLivesInAPage
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(number, length); }
+  constexpr auto fields() { return std::tie(number, page, length); }
 };
 
 /// Site: the run will never take another ACK, and has had none above its marks. This boot of the upper node

@@ -1,5 +1,9 @@
 #include "ru/former_lives.h"
 
+#include <bit>
+
+#include "protocol/site_room.h"
+
 namespace ranpool::ru {
 namespace {
 
@@ -10,18 +14,28 @@ constexpr Nanos kHeardFor = millis(20);
 
 bool FormerLives::on_rolled(Boot upper, const protocol::RolledLives& rolled, Bytes lives) {
   const std::size_t count = lives.size() / sizeof(Life);
-  if (lives.size() % sizeof(Life) != 0 || std::cmp_greater(count, context_.settings.most_servers()))
+  const std::size_t first = rolled.page * protocol::kLivesInAPage;
+  if (lives.size() % sizeof(Life) != 0 || std::cmp_greater(first + count, context_.settings.most_servers()))
     return false;
-  if (std::exchange(upper_, upper) == upper && rolled.number <= number_) return true;
-  number_ = rolled.number;
-  rolled_.resize(std::max(rolled_.size(), count));
+  if (std::exchange(upper_, upper) != upper || rolled.number > number_) {
+    number_ = rolled.number;
+    pages_ = 0;
+  }
+  if (rolled.number != number_) return true;
+  static_assert(protocol::Settings::kMaxServers / protocol::kLivesInAPage < 8 * sizeof pages_);
+  pages_ |= 1U << rolled.page;
+  rolled_.resize(std::max(rolled_.size(), first + count));
   WireReader reader(lives);
-  for (Life& known : std::span(rolled_).first(count)) {
+  for (Life& known : std::span(rolled_).subspan(first, count)) {
     Life life = 0;
     reader.get(life);
     if (life != 0) known = life;
   }
   return true;
+}
+
+bool FormerLives::has_lives_of(Boot upper, const protocol::Roll& roll) const {
+  return roll.pages <= (upper == upper_ && roll.number == number_ ? std::countr_one(pages_) : 0);
 }
 
 void FormerLives::on_heard(const node::Envelope& server) {

@@ -17,6 +17,7 @@ class FormerLives {
 
   /// Whether the message was good.
   bool on_rolled(Boot upper, const protocol::RolledLives& rolled, Bytes lives);
+  bool has_lives_of(Boot upper, const protocol::Roll& roll) const;
   /// By server.
   std::span<const Life> rolled() const { return rolled_; }
   void on_heard(const node::Envelope& server);
@@ -33,6 +34,7 @@ class FormerLives {
   std::vector<Heard> heard_;
   Boot upper_ = 0;
   std::uint32_t number_ = 0;
+  std::uint32_t pages_ = 0;  ///< a bit for each that has come of that roll
 };
 
 }  // namespace ranpool::ru

@@ -2,6 +2,7 @@
 
 #include "protocol/inquiry_messages.h"
 #include "protocol/outbox.h"
+#include "protocol/site_room.h"
 #include "protocol/subject.h"
 
 namespace ranpool::ru {
@@ -38,7 +39,7 @@ bool tell_freed_samples(protocol::Context& context, const Mac& mac, KeptSamples&
                        has_users ? asked.first : places,
                        run.unserved()};
     std::vector<BlockId> ends;
-    for (; freed.next < places && ends.size() < FreedSamples::kEnough; ++freed.next) {
+    for (; freed.next < places && ends.size() < protocol::kItemsAfter<FreedSamples, BlockId>; ++freed.next) {
       const UserId user = asked.site * places + freed.next;
       if (const Seq end = end_of_freed(mac, kept, user); end != 0) ends.push_back({user, end});
     }

@@ -27,6 +27,7 @@ bool SiteRoll::on_roll(Boot upper, const protocol::Roll& roll, Bytes members) {
       std::ssize(members) > (settings.most_servers() + 7) / 8)
     return false;
   if (echo_.upper == upper && roll.number <= echo_.held) return true;
+  if (!former_lives_.has_lives_of(upper, roll)) return true;
   if (echo_.upper != upper) {
     echo_ = {upper};
     closing_ = 0;

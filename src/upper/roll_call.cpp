@@ -1,5 +1,7 @@
 #include "upper/roll_call.h"
 
+#include "protocol/site_room.h"
+
 namespace ranpool::upper {
 namespace {
 
@@ -16,6 +18,18 @@ std::vector<std::uint8_t> as_bits(const std::vector<bool>& servers) {
     if (servers[server]) bits[server / 8] |= 1 << server % 8;
   }
   return bits;
+}
+
+void send_roll(std::uint32_t number, const std::vector<bool>& members, Bytes lives,
+               protocol::RunOutbox& outbox) {
+  constexpr std::size_t kPageBytes = protocol::kLivesInAPage * sizeof(Life);
+  static_assert((protocol::Settings::kMaxServers + 7) / 8 <= protocol::kRoomAfter<protocol::Roll>);
+  std::uint8_t pages = 0;
+  for (std::size_t at = 0; at < lives.size(); at += kPageBytes)
+    outbox.add_with(protocol::RolledLives{number, pages++},
+                    lives.subspan(at, std::min(kPageBytes, lives.size() - at)));
+  outbox.add_with(protocol::Roll{number, pages}, as_bits(members));
+  outbox.flush();
 }
 
 }  // namespace
@@ -182,11 +196,7 @@ bool RollCall::on_echo(const protocol::RollEcho& echo, bool speaks_for_all, prot
     followed_ = UINT64_MAX;
   }
   if (is_held_back_ || !calls_.is_synced(saved_by_)) return has_closed;
-  if (!is_ours || echo.held != number_) {
-    outbox.add_with(protocol::RolledLives{number_}, lives_);
-    outbox.add_with(protocol::Roll{number_}, as_bits(members_));
-    outbox.flush();
-  }
+  if (!is_ours || echo.held != number_) send_roll(number_, members_, lives_, outbox);
   if (changes_ != boots_.changes()) draw();
   return has_closed;
 }

@@ -85,6 +85,22 @@ TEST_F(Runs, AFreshOneSaysOnlyThatItHasStartedUntilItIsRecorded) {
   EXPECT_THAT(stage.sent<Mark>(), Contains(Field(&Mark::block, BlockId{7, first_seq(3)})));
 }
 
+TEST_F(Runs, ARollCountsOnlyWithAllOfItsLives) {
+  const auto give = [&](std::uint32_t number, const auto& entry, const fake::Block& bytes) {
+    stage.play({kUpper}, kSite, [&](Outbox& out) {
+      out.add(RunContext{stage.run()});
+      out.add_with(entry, bytes);
+    });
+    return notice().roll.held == number;
+  };
+  admit();
+  EXPECT_FALSE(give(2, Roll{2, 1}, {0b111}));
+  EXPECT_FALSE(give(2, RolledLives{2}, fake::Block(3 * sizeof(Life))));
+  EXPECT_FALSE(give(2, Roll{2, 2}, {0b111}));
+  EXPECT_TRUE(give(2, Roll{2, 1}, {0b111}));
+  EXPECT_FALSE(give(3, Roll{3, 1}, {0b111}));
+}
+
 TEST_F(Runs, OneServesOnlyWithARecordedARollAndAnAnswerForEachPlace) {
   say(Recorded{});
   EXPECT_EQ(notice().phase, Phase::kFresh);

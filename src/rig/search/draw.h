@@ -4,7 +4,7 @@
 
 namespace ranpool::rig::search {
 
-inline constexpr int kLeastMtu = 1280;
+inline constexpr int kLeastMtu = protocol::Settings::kLeastMtu;
 
 /// A small random network, with no events. Its largest block is always possible.
 Scenario draw_small_network(std::uint64_t seed, Dice& dice);

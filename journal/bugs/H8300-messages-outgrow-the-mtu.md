@@ -1,0 +1,21 @@
+# H8300: a message that grows with the pool crashes its sender
+
+**Status:** mended
+
+**Found by** a model that tried 0.8.0 at the limits that the manual states.
+
+**How it showed.** With 350 servers at an MTU of 1,500, the upper node exited in 5 of 5 lives with "no datagram has room". At an MTU of 1,280, a site on which 96 places had sent exited 53 times in a second after the office lost power.
+
+**Cause.** `RolledLives` had 4 bytes for each server in one entry. `FreedSamples` came in pages, whose size had been worked out by hand and was 2 bytes too large.
+
+**Fix.** `protocol/site_room.h` works out the room behind an entry at the least MTU, and every page for or from a site takes its size from there, or is checked against it when it is compiled. The lives go in pages. A `Roll` says how many, and the site takes it only once it has them all. That also closes a gap that was found by reading: just below the size that crashed, the two were in different datagrams, so a site could take a roll whose lives had been lost.
+
+The other entries with a length were read, and fit. Those between nodes of the office may be long datagrams.
+
+**Tests.** `cases.sim-limit-many-servers-least-mtu` and `cases.sim-limit-many-places-least-mtu`, which crash 0.8.0. `protocol.MessageSizes.*` builds each message that grows at its largest. `ru.Runs.ARollCountsOnlyWithAllOfItsLives`.
+
+**Cost.** Both messages have one more byte. A roll of 2,000 servers takes 8 datagrams.
+
+**What lost.** Refusing such pools would have taken back the manual's limits. Pages that follow the pool's own MTU would be fewer, and could not be checked at compile time.
+
+**What is left.** By reading, a site saves the lives of only the first 400 servers for its next start. It has the others again with its next roll.
