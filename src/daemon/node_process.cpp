@@ -80,6 +80,10 @@ NodeProcess::NodeProcess(const Role& role)
     // On a shared folder, the places that are noted are its replacement's.
     if (!options_.supervised && !(book_.has_lost_name && LaterStart::has_followed(options_, options_.node)))
       spool_claim_ = claim_spool_place(options_, deployment_, *disk);
+    disk->on_failure = [this, folder = disk->folder.string()](const std::system_error& error) {
+      news_.post(
+          {true, fmt::format("{}: its disk failed in {}: {}", options_.node.name(), folder, error.what())});
+    };
     disk_.reset(new live::FileDisk(std::move(*disk)));
   }
   keep_folder_ids();

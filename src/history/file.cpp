@@ -22,6 +22,12 @@ int flags_of(File::Mode mode) {
   throw std::system_error(error, std::generic_category(), std::string("cannot ") + verb + " " + name);
 }
 
+// Direct writes must be aligned to the device's sectors, whatever their size. The cache takes any.
+bool stop_bypassing(int descriptor) {
+  const int flags = ::fcntl(descriptor, F_GETFL);
+  return flags >= 0 && (flags & O_DIRECT) != 0 && ::fcntl(descriptor, F_SETFL, flags & ~O_DIRECT) == 0;
+}
+
 }  // namespace
 
 std::filesystem::path folder_of(const std::filesystem::path& run_dir) { return run_dir / "history"; }
@@ -68,7 +74,7 @@ void File::write(std::uint64_t offset, Bytes bytes) const {
   for (std::size_t done = 0; done < bytes.size();) {
     const ssize_t put =
         ::pwrite(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
-    if (put < 0 && errno != EINTR) fail("write", name_);
+    if (put < 0 && errno != EINTR && !(errno == EINVAL && stop_bypassing(descriptor_))) fail("write", name_);
     if (put > 0) done += put;
   }
 }

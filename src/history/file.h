@@ -31,8 +31,8 @@ class File {
   void write(std::uint64_t offset, Bytes bytes) const;
   /// Returns once what was written would outlast a power cut, unless this thread uses a Syncer.
   void sync() const;
-  /// From now on past the page cache, if the file system can. Addresses, offsets and sizes must then be whole
-  /// pages.
+  /// From now on past the page cache, if the file system can, and until a write is not aligned as its device
+  /// needs.
   void bypass_cache() const;
   void drop_cache() const;
 

@@ -185,8 +185,14 @@ void FileDisk::work() {
     try {
       const std::scoped_lock lock(known_lock_);
       carry_out(order_);
+      if (!order_.bytes.empty()) last_error_.clear();
       state_ = State::kDone;
-    } catch (const std::system_error&) {
+    } catch (const std::system_error& error) {
+      // A disk that was left syncing may have outlived what it would tell.
+      is_syncing_ = false;
+      if (std::exchange(last_error_, error.code()) != error.code() && options_.on_failure &&
+          !patience_.is_over())
+        options_.on_failure(error);
       state_ = State::kFailed;
     }
   }

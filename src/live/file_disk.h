@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <system_error>
 #include <thread>
 
 #include "history/syncer.h"
@@ -33,6 +34,8 @@ class FileDisk final : public node::Disk {
     bool reuses_files = false;
     /// The same on any disk, if the order begins its file. Its writer must mark where its own bytes end.
     bool recycles_files = false;
+    /// Called on the thread when an order fails, unless the last one failed with the same error.
+    std::function<void(const std::system_error&)> on_failure = {};
   };
 
   /// Freeing a whole file's pages takes milliseconds, of a CPU that this thread may share with one that
@@ -110,6 +113,7 @@ class FileDisk final : public node::Disk {
   std::atomic<FileNumber> intact_from_ = 0;
   std::atomic<std::uint64_t> losses_ = 0;
   Order order_;
+  std::error_code last_error_;
   std::atomic<State> state_ = State::kDone;
   std::atomic<bool> is_syncing_ = false;
   history::SyncPatience patience_;

@@ -40,6 +40,16 @@ TEST(FileDisk, AppendsRemovesAndListsOnlyItsOwnFiles) {
   EXPECT_FALSE(next_life.read(9));
 }
 
+// To most devices these are what pages of 4 kB are to one with larger sectors.
+TEST(FileDisk, WritesWhatIsNotAlignedToItsDevicesSectors) {
+  const TempDir folder;
+  FileDisk disk({folder.path()});
+  const Bytes few = Bytes(kBytes).first(100);
+  EXPECT_EQ(carry_out(disk, {{}, 0, 0, few}), State::kDone);
+  EXPECT_EQ(carry_out(disk, {{}, 0, few.size(), few}), State::kDone);
+  EXPECT_EQ(disk.read(0).value().bytes.at(few.size()), kBytes[0]);
+}
+
 TEST(FileDisk, OverwritesARemovedFileIfItRecyclesThem) {
   const TempDir folder;
   folder.write("0.spool", std::string(3 * kPage, 'x'));
