@@ -8,6 +8,6 @@
 
 **Cause.** It asked only that some node is heard, and a site and its upper node hear each other.
 
-**Fix.** They must also have heard a server within 3 s. A server that hears others and that nobody hears still says that it is ready.
+**Fix.** They must also have heard a server within 3 s. W8303 mends the server that hears others and that nobody hears.
 
 **Test.** `faults.site_and_upper_node_are_not_ready_without_a_server`.

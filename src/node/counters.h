@@ -63,7 +63,8 @@ class Counters {
 
   /// The counters outlive a crash, but what these gauges describe does not.
   static constexpr std::array kOfOneLife = {Counter::code_blocks_in_flight, Counter::held_blocks,
-                                            Counter::held_bytes, Counter::single_copy_blocks};
+                                            Counter::held_bytes, Counter::single_copy_blocks,
+                                            Counter::sites_unleased};
   void end_life() {
     for (const Counter gauge : kOfOneLife) set(gauge, 0);
   }

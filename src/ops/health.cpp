@@ -28,6 +28,14 @@ constexpr std::array kHindrances = {
     std::pair{Counter::out_of_service, "it is out of service"},
 };
 
+// Most hindrances lead to one of these, so they are named only if nothing else is.
+constexpr std::array kRefusals = {
+    std::pair{Counter::sites_unleased,
+              "it refuses sites, since neither the map's store nor their upper node vouches for it"},
+    std::pair{Counter::disk_sick, "ACKs wait for its disk, which is slow, full or failing"},
+    std::pair{Counter::lacks_servers, "no server answers that could hold a copy of its blocks"},
+};
+
 std::string line(const Watched& node, std::string_view cause) {
   return fmt::format("{}: {}\n", node.id.name(), cause);
 }
@@ -86,6 +94,12 @@ std::string Health::why_unready() const {
     if (const auto site = static_cast<int>(node.counters->get(Counter::awaited_site)); site != 0)
       causes +=
           line(node, node::wait_for_site(node.id, site - 1, node.counters->get(Counter::draining) != 0));
+  }
+  if (!causes.empty()) return causes;
+  for (const Watched& node : nodes_) {
+    for (const auto& [gauge, cause] : kRefusals) {
+      if (node.counters->get(gauge) != 0) causes += line(node, cause);
+    }
   }
   return causes;
 }

@@ -12,7 +12,7 @@
 namespace ranpool::ops {
 
 /// What /healthz and /readyz say of a process. It is *healthy* unless a restart is what it needs, so no fault
-/// of its peers counts. It is *ready* while all of its nodes take part in the pool.
+/// of its peers counts. It is *ready* while all of its nodes would serve, which each says itself.
 class Health {
  public:
   /// Looks in which a node does nothing before it is called stuck, unless time is stretched much.

@@ -21,7 +21,7 @@ inline constexpr std::array<RefusalCounters, 8> kRefusalCounters = {{
     {node::Counter::refused_port, node::Counter::refused_for_port},
     {node::Counter::refused_memory, node::Counter::refused_for_memory},
     {node::Counter::refused_alone, node::Counter::refused_for_alone},
-    {node::Counter::refused_warrant, node::Counter::refused_for_joining},
+    {node::Counter::refused_warrant, node::Counter::refused_for_warrant},
     {node::Counter::refused_disk, node::Counter::refused_for_disk},
 }};
 

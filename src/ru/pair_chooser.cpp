@@ -26,6 +26,8 @@ constexpr int kMostPlansBehind = static_cast<int>(slot_at(millis(50)));
 // Crowded sites take turns, so that two seldom take one server at once. A turn lasts until a move shows.
 constexpr Slot kTurnSlots = 4;
 constexpr std::uint64_t kTurns = 3;
+// A move to other servers is over long before this, and does not make the site unready.
+constexpr Slot kLongestSearch = slot_at(millis(100));
 
 PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll, Examiner& examiner)
     : context_(context),
@@ -77,6 +79,7 @@ void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Pr
   examiner_.on_presence(candidate->id, presence);
   candidate->last = presence;
   candidate->unanswered = 0;
+  if (is_fit(candidate - candidates_.begin())) found_fit_ = slot_;
   // Members get no probes.
   if (presence.heard < candidate->on_trial_since) return;
   candidate->on_trial_since = slot_at(kNever);
@@ -333,6 +336,7 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
   if (std::ranges::all_of(candidates_, [&](const Candidate& any) { return any.unanswered >= overdue_; }))
     settled_from_ = slot + overdue_ + kEchoSlots;
   slot_ = slot;
+  context_.counters.set(node::Counter::lacks_servers, slot > found_fit_ + kLongestSearch ? 1 : 0);
   watch_pair();
   if (plans_split_ >= gone_ && is_fit(standby_)) leave_small_part();
   const bool seeks_upper = compare_hearing();

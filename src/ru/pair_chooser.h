@@ -103,6 +103,7 @@ class PairChooser {
   Slot soft_state_until_ = slot_at(kLongAgo);  ///< that of the last attempt that failed
   Slot settled_from_ = slot_at(kLongAgo);
   Slot first_plan_ = slot_at(kNever);
+  Slot found_fit_ = slot_at(kLongAgo);  ///< when a fit server last answered
   Nanos delay_from_owner_ = protocol::PlanHeader::kNoDelay;
 };
 

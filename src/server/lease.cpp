@@ -21,6 +21,10 @@ bool Lease::covers(int site) const {
   return (entered_ == life || !has_store_) && is_in_touch_with_store;
 }
 
+bool Lease::is_unclaimed(int site) const {
+  return has_store_ && store_read_ != kLongAgo && !sites_[site].has_turn && sites_[site].permitted == 0;
+}
+
 bool Lease::on_permit(const protocol::Permit& permit) {
   const Life life = context_.host.life();
   if (permit.boot != protocol::boot_tag(context_.boot, life)) return false;

@@ -27,6 +27,8 @@ class Lease {
   void on_renewal(int site) { sites_[site].renewed = now_; }
 
   bool covers(int site) const;
+  /// The store says that no upper node has ever had the site, so there is nothing to cover yet.
+  bool is_unclaimed(int site) const;
   /// Whether this start is young, and does not cover all sites yet.
   bool is_joining() const { return is_joining_ || own_.start.life != context_.host.life(); }
 

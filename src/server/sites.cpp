@@ -8,6 +8,9 @@ constexpr Slot kEchoSlots = 2;
 // Longer gaps between plans mean that this server was not in the site's pair.
 constexpr Slot kPlanGapSlots = 4;
 constexpr Slot kQuietSlots = 4;
+constexpr Slot kBetweenShowings = slot_at(millis(10));
+// A site that has asked within this time is running.
+constexpr Slot kLately = slot_at(millis(1000));
 constexpr std::size_t kEchoBytes = wire_size<protocol::Presence>() + fronthaul::kEcpriOverheadBytes;
 
 void hear(Site& site, Slot slot, NodeId partner) {
@@ -27,6 +30,7 @@ Sites::Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, i
     if (pair.has(context.self)) add(index, lane);
   }
   listed_.reserve(settings.sites);
+  if (context.shard == 0) context.counters.set(node::Counter::lacks_servers, 1);
 }
 
 Site* Sites::add(int index, int lane) {
@@ -89,6 +93,26 @@ void Sites::echo(Site& site) const {
   site.outbox.add(presence);
   site.echoed = site.heard;
   relayer_.keep_in_touch(site.index);
+}
+
+// A site that is down holds nothing up, unless the server could serve no other either.
+void Sites::show_readiness() {
+  if (ticks_++ % kBetweenShowings != 0) return;
+  if (context_.shard == 0) context_.counters.set(node::Counter::lacks_servers, peers_.any_up() ? 0 : 1);
+  bool knows_any = false;
+  int unknown = 0;
+  int asking = 0;
+  for (int index = 0; index < context_.settings.sites; ++index) {
+    if (context_.settings.shard_of_site(index) != context_.shard) continue;
+    if (warrants_.knows(index)) {
+      knows_any = true;
+    } else if (warrants_.is_expected(index)) {
+      ++unknown;
+      const Site* site = known(index);
+      asking += site != nullptr && site->heard > slot_at(context_.now) - kLately ? 1 : 0;
+    }
+  }
+  context_.counters.set(node::Counter::sites_unleased, knows_any ? asking : unknown);
 }
 
 bool Sites::wants_to_go(const Site& site) const {

@@ -76,6 +76,8 @@ class Sites {
   void set_disk_sick(bool is_sick) { is_disk_sick_ = is_sick; }
   /// Returns when the next batch is due.
   Nanos flush();
+  /// Once a slot. Keeps the gauges of /readyz at what `echo` would tell a site.
+  void show_readiness();
 
  private:
   void echo(Site& site) const;
@@ -93,6 +95,7 @@ class Sites {
   int lanes_;
   int load_ = 0;  ///< this shard's part of Presence::load
   Slot weighed_ = slot_at(kLongAgo);
+  Slot ticks_ = 0;
   bool leaving_ = false;
   bool is_disk_sick_ = false;
 };

@@ -38,6 +38,8 @@ class Warrants {
   /// have promised to refuse it.
   bool knows(int site) const { return context_.key_scope.knows_revocations() && lease_.covers(site); }
   bool is_joining() const { return lease_.is_joining(); }
+  /// Whether the site could have users that this server ought to serve.
+  bool is_expected(int site) const { return sites_[site].removed_in == 0 && !lease_.is_unclaimed(site); }
   /// What the run needs. None has the highest number.
   Number least(int site, RunId run) const {
     const OfSite& its = sites_[site];

@@ -52,6 +52,36 @@ class Health(FaultTest):
         heal()
         self.expect_all_ready(pool)
 
+    def test_server_whose_folder_is_not_entered_is_not_ready(self) -> None:
+        pool = self.serving(Pool(servers=3))
+        old = pool.servers[0]
+        pool.stop(old)
+        pool.unplug(old)
+        new = pool.replace(old)
+        heal = pool.cut_from_etcd(new)
+        pool.start(new)
+        self.expect_unready(pool, new, "it refuses sites")
+        heal()
+        pool.expect("it is ready", lambda: new.get("/readyz") == OK)
+        pool.judge()
+
+    def test_server_that_nobody_hears_is_not_ready(self) -> None:
+        pool = self.serving(Pool(servers=3))
+        mute = pool.servers[0]
+        self.expect_all_ready(pool)
+        heal = pool.cut([mute], [node for node in pool.nodes if node is not mute], one_way=True)
+        pool.expect("it is not ready", lambda: mute.get("/readyz")[0] == 503)
+        heal()
+        self.expect_all_ready(pool)
+
+    def test_site_and_server_are_not_ready_while_no_second_server_runs(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        pool.kill(pool.servers[1])
+        for node in pool.site, pool.servers[0]:
+            self.expect_unready(pool, node, "no server answers that could hold a copy")
+        pool.start()
+        self.expect_all_ready(pool)
+
     def test_drained_upper_node_is_not_ready(self) -> None:
         pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
         pool.drain(pool.upper)

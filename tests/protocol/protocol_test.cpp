@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/refusal_counters.h"
 #include "support/stage.h"
 
 namespace ranpool::protocol {
@@ -129,6 +130,14 @@ INSTANTIATE_TEST_SUITE_P(, EachNode, testing::Values(NodeId::server(0), NodeId::
                          [](const auto& node) {
                            return node.param.name().substr(0, node.param.name().find('-'));
                          });
+
+TEST(Refusals, ASiteNamesEachCauseAsItsServerDoes) {
+  const auto cause = [](node::Counter counter) {
+    const std::string_view name = node::kCounterInfo.at(static_cast<std::size_t>(counter)).name;
+    return name.substr(name.rfind('_'));
+  };
+  for (const RefusalCounters& both : kRefusalCounters) EXPECT_EQ(cause(both.at_site), cause(both.at_server));
+}
 
 }  // namespace
 }  // namespace ranpool::protocol

@@ -32,6 +32,8 @@ inline constexpr std::array kLatencyBounds = {micros(250),  micros(500),  micros
   X(draining, "server, site or upper: 1 if it is handing over its work now")                            \
   X(out_of_service, "server, site or upper: 1 if it has drained and can be stopped now")                \
   X(awaited_site, "server or upper: 1 more than the first site whose word it waits for, or 0, now")     \
+  X(sites_unleased, "server: sites that it refuses for want of a lease, now")                           \
+  X(lacks_servers, "server or site: 1 if no server would hold its blocks, or their copies, now")        \
   X(vouched_by_site_alone, "upper: pauses and restarts of sites that only their own word covers")       \
   X(map_version, "the version of the pool map that the node follows now")                               \
   X(map_unreachable, "1 if the pool map cannot be read or written now")                                 \

@@ -27,6 +27,7 @@
   X(refused_for_upper, "site: attempts refused since its upper node's thread was full")             \
   X(refused_for_no_answer, "site: attempts refused since no server had answered by the slot's end") \
   X(refused_for_joining, "site: attempts refused while it waited for its upper node")               \
+  X(refused_for_warrant, "site: attempts refused since a server could not rule out its removal")    \
   X(refused_kept, "site: attempts refused because the kept memory was full")                        \
   X(code_blocks_in_flight, "server: code blocks it admitted, with samples and no result, now")      \
   X(code_blocks_decoded, "server: code blocks of finished decodings")                               \
