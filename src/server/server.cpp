@@ -36,6 +36,7 @@ class Server final : public node::Node {
     for (const auto& one : parts_) wake = std::min(wake, one->on_time(now));
     return shared_.liveness.version() == version ? wake : now;
   }
+  void on_stop() override { shared_.spool.on_stop(); }
 
  private:
   Shared shared_;

@@ -23,7 +23,7 @@ void HostSpool::restore(Log::Keep keep) {
   log_->restore(
       [this](const protocol::Copy& copy, Bytes bytes) {
         Entry* entry = keepers_[context_.settings.shard_of_site(copy.attempt.site)](copy, bytes);
-        if (entry != nullptr) entry->is_hosts = true;
+        if (entry != nullptr && !std::exchange(entry->is_hosts, true)) needed_ += record_bytes(*entry);
         return entry;
       },
       due_);
@@ -31,8 +31,13 @@ void HostSpool::restore(Log::Keep keep) {
 
 void HostSpool::take(Queue& blocks) {
   if (blocks.empty()) return;
-  for (Entry& entry : blocks) entry.is_hosts = true;
+  std::size_t bytes = 0;
+  for (Entry& entry : blocks) {
+    entry.is_hosts = true;
+    bytes += record_bytes(entry);
+  }
   const std::scoped_lock lock(lock_);
+  needed_ += bytes;
   due_.splice(due_.end(), blocks);
 }
 
@@ -43,13 +48,13 @@ std::size_t HostSpool::note_held(int shard, std::size_t bytes) {
   return sum - bytes;
 }
 
-HostSpool::Progress HostSpool::step(Nanos now, std::size_t held_bytes) {
+HostSpool::Progress HostSpool::step(Nanos now) {
   if (!log_) return {};
   const std::scoped_lock lock(lock_);
   // Another shard's turn may have begun later than this one.
   context_.now = std::max(context_.now, now);
   watch_the_bound();
-  const bool more = log_->step(due_, held_bytes);
+  const bool more = log_->step(due_, needed_);
   context_.counters.set(Counter::spool_bytes, static_cast<std::int64_t>(log_->bytes()));
   if (context_.settings.acks_after_disk())
     context_.counters.set(Counter::disk_sick, watch_.is_sick() ? 1 : 0);

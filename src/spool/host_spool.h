@@ -29,6 +29,8 @@ class HostSpool {
   std::unique_lock<SpinLock> lock() { return std::unique_lock(lock_); }
   /// Empties `blocks`.
   void take(Queue& blocks);
+  /// Under the lock, for an entry that it has taken or restored.
+  void on_freed(const Entry& entry) { needed_ -= record_bytes(entry); }
   /// Returns the memory that all other shards hold.
   std::size_t note_held(int shard, std::size_t bytes);
   struct Progress {
@@ -36,13 +38,20 @@ class HostSpool {
     bool is_awaited = false;  ///< as Log::is_awaited
     std::uint64_t synced_writes = 0;
   };
-  Progress step(Nanos now, std::size_t held_bytes);
+  Progress step(Nanos now);
+  /// As Log::on_stop, once no shard runs.
+  void on_stop() {
+    if (log_) log_->on_stop();
+  }
 
   // These are for where ACKs wait for the disk. A server without one lags for ever.
   DiskWatch& watch() { return watch_; }
   bool is_synced(const Entry& entry);
 
  private:
+  static std::size_t record_bytes(const Entry& entry) {
+    return Format::kRecordOverheadBytes + entry.bytes.size();
+  }
   void watch_the_bound();
 
   protocol::Context context_;
@@ -52,6 +61,7 @@ class HostSpool {
   DiskWatch watch_{context_.timing};
   std::optional<Log> log_;
   Queue due_;
+  std::size_t needed_ = 0;  ///< as for Log::step
   Nanos watched_ = kNever;
   Nanos first_watched_ = kNever;
 };

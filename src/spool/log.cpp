@@ -10,8 +10,12 @@ using node::Disk;
 
 constexpr std::size_t kLargestWrite = std::size_t{4} << 20;
 constexpr std::size_t kFilesInASpool = 32;
-// More than a full spool needs. Beyond this, the short files that failed writes leave are merged.
+// More than the spool's bytes need. Beyond this, the short files that failed writes leave are merged.
 constexpr std::size_t kSpareFiles = 4 * kFilesInASpool;
+// Each new file costs a sync of the folder.
+constexpr std::size_t kLeastFileBytes = std::size_t{256} << 10;
+// Nobody may be left to confirm a block again that a start finds long after it was delivered.
+constexpr Nanos kLongestStale = millis(10'000);
 // A sync costs much the same whatever it carries. There is no such pause where ACKs wait.
 constexpr Nanos kWriteInterval = millis(4);
 constexpr Nanos kLongestRetryInterval = millis(256);
@@ -23,6 +27,11 @@ constexpr Nanos kKeepOpen = millis(1000);
 constexpr std::size_t kBytesPerStep = 48'000;
 constexpr int kBlocksPerStep = 64;
 
+// A start holds a few files of confirmed blocks again, and they must leave room in the held memory.
+std::size_t file_bytes_for(const protocol::Settings& settings) {
+  return std::min(settings.spool.bytes / kFilesInASpool, std::max(settings.held_bytes / 8, kLeastFileBytes));
+}
+
 }  // namespace
 
 Log::Log(protocol::Context& context, Disk& disk, DiskWatch* watch)
@@ -31,11 +40,30 @@ Log::Log(protocol::Context& context, Disk& disk, DiskWatch* watch)
       watch_(watch),
       format_(owner_of(context.settings, context.self, disk.epoch())),
       limit_(context.settings.spool.bytes),
-      file_bytes_(limit_ / kFilesInASpool),
+      file_bytes_(file_bytes_for(context.settings)),
       found_(disk.files()),
       arena_(2 * kLargestWrite, context.host.prefault() ? 2 * kLargestWrite : 0) {
   for (Write& write : writes_) write.buffer = static_cast<std::uint8_t*>(arena_.allocate(kLargestWrite));
   files_.reserve(found_.size() + 2 * kSpareFiles);
+}
+
+Log::~Log() {
+  disk_.wait();
+  for (const Disk::FileNumber file : to_remove_) {
+    // A stop does not wait long for a sync.
+    if (disk_.state() == Disk::State::kBusy) return;
+    disk_.start({.remove = file});
+    disk_.wait();
+  }
+}
+
+void Log::on_stop() {
+  // Blocks that are on their way to the disk are in no file's list.
+  if (!gathering_->moved.empty() || !writing_->moved.empty()) return;
+  for (const File& file : files_) {
+    if (file.blocks.empty() && (&file != &files_.back() || writing_->fresh.empty()))
+      to_remove_.push_back(file.number);
+  }
 }
 
 std::size_t Log::bytes_found() const {
@@ -52,7 +80,7 @@ void Log::restore(const Keep& keep, Queue& due) {
     next_number_ = number + 1;
     const std::optional<Disk::Contents> contents = disk_.read(number);
     if (!contents) continue;
-    File file{number, size, {}};
+    File file{.number = number, .size = size, .blocks = {}, .room = size, .is_complete = size >= file_bytes_};
     bool all_kept = contents->is_whole;
     const auto take = [&](const protocol::Copy& copy, Bytes block) {
       Entry* entry = keep(copy, block);
@@ -60,6 +88,7 @@ void Log::restore(const Keep& keep, Queue& due) {
       if (entry == nullptr) return;
       entry->spool_hook.unlink();
       entry->is_synced = true;
+      file.first_block = kLongAgo;
       file.blocks.push_back(*entry);
     };
     const Reading reading = format_.read(contents->bytes, take);
@@ -79,6 +108,7 @@ void Log::restore(const Keep& keep, Queue& due) {
     bytes_ += size;
     files_.push_back(std::move(file));
   }
+  if (watch_ != nullptr) limit_ = std::max(limit_, bytes_ + bytes_ / 4);
   context_.counters.set(Counter::spool_foreign_files, left_alone);
   context_.counters.set(Counter::spool_unread, is_unread_ ? 1 : 0);
 }
@@ -99,6 +129,8 @@ bool Log::gather(Queue& from, Queue& to, std::size_t limit) {
     if (&to == &write.fresh) {
       write.oldest = std::min(write.oldest, entry.spool_due);
       context_.count(Counter::spooled_blocks);
+    } else {
+      moved_ += Format::kRecordOverheadBytes + entry.bytes.size();
     }
     from.pop_front();
     to.push_back(entry);
@@ -106,17 +138,16 @@ bool Log::gather(Queue& from, Queue& to, std::size_t limit) {
   return false;
 }
 
-bool Log::step(Queue& due, std::size_t held_bytes) {
+bool Log::step(Queue& due, std::size_t needed) {
   if (busy_) {
     const Disk::State state = disk_.state();
     busy_ = state == Disk::State::kBusy;
     if (state == Disk::State::kFailed) context_.count(Counter::spool_errors);
     if (!busy_ && busy_writing_) conclude(state == Disk::State::kDone);
   }
-  // An eighth of the spool is kept for moving blocks, which is how a few that stay long give up their files.
-  const std::size_t reserve = limit_ / 8;
-  bool more = gather(due, gathering_->fresh, limit_ - reserve);
-  const bool is_wasteful = bytes_ > held_bytes + held_bytes / 2 + reserve || files_.size() > kSpareFiles;
+  if (watch_ != nullptr) stretch_limit(needed);
+  bool more = gather(due, gathering_->fresh, fresh_limit());
+  const bool is_wasteful = is_worth_moving(needed);
   // Moved, and not made due again, so that a file which is still there stays until its blocks are synced.
   may_have_lost_ = note_losses();
   // A write that ACKs wait for must stay short.
@@ -124,12 +155,43 @@ bool Log::step(Queue& due, std::size_t held_bytes) {
   if (!more && may_move && (may_have_lost_ || (is_wasteful && files_.size() > 1))) {
     more = gather(files_.front().blocks, gathering_->moved, limit_);
   }
-  if (!busy_) order(!is_wasteful && !may_have_lost_ && !is_full());
+  if (!busy_) {
+    if (watch_ != nullptr) close_if_stale();
+    order(!is_wasteful && !may_have_lost_ && !is_full());
+  }
   if (watch_ != nullptr) tell_watch(due);
   return more;
 }
 
-bool Log::is_full() const { return bytes_ + file_bytes_ > limit_ - limit_ / 8; }
+// Where ACKs wait, a spool that is full of blocks would refuse those that they wait for, and stay full. Only
+// the held memory's quota can tell them apart, so the spool takes whatever that has let in. It shrinks again
+// no faster than its files, which need room to be moved.
+void Log::stretch_limit(std::size_t needed) {
+  limit_ = std::max({context_.settings.spool.bytes, needed + needed / 2 + 4 * file_bytes_,
+                     std::min(limit_, bytes_ + bytes_ / 4)});
+}
+
+bool Log::is_worth_moving(std::size_t needed) {
+  if (std::exchange(needed_, needed) != needed) moved_ = 0;
+  if (bytes_ > needed + needed / 2 + 4 * file_bytes_) return true;
+  if (files_.size() > kSpareFiles && files_.size() * file_bytes_ > 4 * bytes_) return true;
+  // It begins halfway to being full, so that it is done in time. The padding that one round leaves would
+  // outlast any other.
+  return bytes_ > needed && 2 * bytes_ + file_bytes_ > needed + fresh_limit() && moved_ < needed;
+}
+
+// The next write then begins a file, which takes the place of the oldest that has no block left.
+void Log::close_if_stale() {
+  const Nanos written_by = context_.steady(context_.now) - kLongestStale;
+  const auto is_stale = [&](const File& file) {
+    return file.first_block <= written_by && file.blocks.empty();
+  };
+  if (!last_is_open_ ||
+      std::ranges::none_of(std::span(files_).last(std::min<std::size_t>(2, files_.size())), is_stale))
+    return;
+  last_is_open_ = false;
+  files_.back().is_complete = true;
+}
 
 void Log::tell_watch(const Queue& due) {
   const Nanos first_due = due.empty() ? kNever : due.front().spool_due;
@@ -148,7 +210,8 @@ bool Log::note_losses() {
 void Log::conclude(bool synced) {
   File& file = files_.back();
   file.size += Format::padded(writing_->size);
-  bytes_ += Format::padded(writing_->size);
+  bytes_ += std::max(file.size, file.room) - file.room;
+  file.room = std::max(file.size, file.room);
   if (!synced) {
     // A second sync of the same pages can succeed without writing them, so the next try is in a new file.
     last_is_open_ = false;
@@ -168,30 +231,33 @@ void Log::conclude(bool synced) {
     watch_->on_synced(context_.now, context_.now - began_);
     for (Entry& entry : writing_->fresh) entry.is_synced = true;
   }
+  if (writing_->size > Format::kHeaderBytes)
+    file.first_block = std::min(file.first_block, context_.steady(context_.now));
   file.blocks.splice(file.blocks.end(), writing_->fresh);
   file.blocks.splice(file.blocks.end(), writing_->moved);
-  last_is_open_ = file.size < file_bytes_;
+  file.is_complete = file.size >= file_bytes_;
+  last_is_open_ = !file.is_complete;
   writing_->is_probe = false;
   writing_->size = 0;
   writing_->oldest = kNever;
 }
 
-std::optional<Disk::FileNumber> Log::drop_a_file(bool keeps_spare) {
+std::optional<Log::File> Log::drop_a_file(bool keeps_spare) {
   auto first = files_.begin();
   if (!gathering_->moved.empty() || !writing_->moved.empty()) ++first;
   const auto is_empty = [](const File& one) { return one.blocks.empty(); };
   auto file = std::find_if(first, files_.end(), is_empty);
-  if (keeps_spare && file != files_.end() && file->size >= file_bytes_)
+  if (keeps_spare && file != files_.end() && file->is_complete)
     file = std::find_if(file + 1, files_.end(), is_empty);
   if (file == files_.end()) return std::nullopt;
   if (file + 1 == files_.end()) {
     if (last_is_open_ && (watch_ != nullptr || context_.now < next_write_ + kKeepOpen)) return std::nullopt;
     last_is_open_ = false;
   }
-  const Disk::FileNumber number = file->number;
-  bytes_ -= file->size;
+  File dropped = std::move(*file);
+  bytes_ -= dropped.room;
   files_.erase(file);
-  return number;
+  return dropped;
 }
 
 void Log::order(bool has_room_for_spare) {
@@ -212,10 +278,14 @@ void Log::order(bool has_room_for_spare) {
   // not.
   const bool recycles = watch_ != nullptr;
   Disk::Order order;
-  order.remove = drop_a_file(recycles && has_room_for_spare && (last_is_open_ || !busy_writing_));
+  const auto dropped = drop_a_file(recycles && has_room_for_spare && (last_is_open_ || !busy_writing_));
+  if (dropped) order.remove = dropped->number;
   if (busy_writing_) {
-    if (!std::exchange(last_is_open_, true))
-      files_.push_back({next_number_++, 0, {}, recycles && order.remove});
+    if (!std::exchange(last_is_open_, true)) {
+      const bool is_recycled = recycles && dropped;
+      files_.push_back({next_number_++, 0, {}, is_recycled ? dropped->room : 0, is_recycled});
+      bytes_ += files_.back().room;
+    }
     order.file = files_.back().number;
     order.offset = files_.back().size;
     order.bytes =

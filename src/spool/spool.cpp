@@ -42,7 +42,7 @@ Nanos Spool::on_time(std::size_t held_bytes) {
   if (now < next_step_ && !is_urgent) return next_step_;
   host_.take(due_);
   if (now >= next_step_) held_by_others_ = host_.note_held(context_.shard, held_bytes);
-  if (context_.shard == 0 || is_urgent) progress_ = host_.step(now, held_bytes + held_by_others_);
+  if (context_.shard == 0 || is_urgent) progress_ = host_.step(now);
   next_step_ = progress_.has_more ? now + (is_urgent ? 0 : kStepInterval) : kNever;
   return next_step_;
 }

@@ -25,9 +25,10 @@ class Spool {
   /// Before the entry is destroyed.
   void forget(Entry& entry) {
     const auto held = lock(entry);
+    if (entry.is_hosts) host_.on_freed(entry);
     entry.spool_hook.unlink();
   }
-  /// Call it at least once a slot. `held_bytes` is as for Log::step.
+  /// Call it at least once a slot, with the shard's held memory.
   Nanos on_time(std::size_t held_bytes);
 
   // These are for AckAfter::kDisk.

@@ -57,6 +57,43 @@ class AckAfterDisk(FaultTest):
         pool.expect_service()
         pool.judge()
 
+    def test_server_with_a_failing_disk_names_the_error_and_is_not_ready(self) -> None:
+        pool = self.serving(Pool(servers=3, settings=ON_DISK))
+        server = pool.servers[0]
+        server.host.fail_disk("/spool", syncs=True)
+        pool.expect("it names the error", lambda: "Input/output error" in server.log())
+        pool.expect("it is not ready", lambda: "its disk" in server.get("/readyz")[1])
+
+    def test_drained_server_calls_no_sound_disk_sick(self) -> None:
+        pool = self.serving(Pool(servers=3, settings=ON_DISK))
+        server = pool.servers[0]
+        pool.drain(server)
+        last = server.metrics()
+
+        # One that looks at its disk once a slot finds that each write takes a slot, and is sick after some.
+        def has_four_quick_writes() -> bool:
+            nonlocal last
+            now = server.metrics()
+            if (writes := now["spool_writes_total"] - last["spool_writes_total"]) < 4:
+                return False
+            seconds, last = now["spool_write_seconds_total"] - last["spool_write_seconds_total"], now
+            return seconds < 0.0003 * writes
+
+        pool.expect("its writes take well under a slot", has_four_quick_writes)
+        pool.expect("its disk is well", lambda: server.metric("disk_sick") == 0)
+
+    def test_servers_hold_no_delivered_block_after_a_clean_stop(self) -> None:
+        pool = self.serving(Pool(servers=3, settings=ON_DISK))
+        pool.quiet()
+        pool.until("all is freed", lambda: not any(server.metric("held_blocks") for server in pool.servers))
+        pool.stop(pool.site, pool.upper)
+        for server in pool.servers:
+            pool.stop(server)
+        pool.start(*pool.servers)
+        pool.until("all have begun", lambda: all(one.metric("disk_sick") == 0 for one in pool.servers))
+        for server in pool.servers:
+            self.assertEqual(server.metric("spool_restored_blocks_total"), 0)
+
     def test_stopped_apply_turns_acks_after_disk_on(self) -> None:
         pool = self.serving(Pool())
         file = wanted(pool)

@@ -302,6 +302,65 @@ TEST(Spool, AnOverwrittenFileGivesNoneOfItsOldBlocks) {
   EXPECT_EQ(holder.counter(Counter::spool_torn_files), 0);
 }
 
+/// Each block is confirmed a little later, unless it `stays`.
+void pass_blocks(Holder& holder, Seq count, std::size_t size, const std::function<bool(Seq)>& stays) {
+  for (Seq seq = 0; seq < count; ++seq) {
+    holder.hold(seq, size);
+    holder.run(micros(500));
+    if (!stays(seq)) holder.confirm(seq);
+  }
+}
+
+TEST(Spool, CompactsBeforeItIsFull) {
+  for (const std::size_t size : {500, 2000}) {
+    Holder holder({.sync = micros(50), .megabytes_per_s = 5000}, 1, protocol::AckAfter::kDisk);
+    const Seq staying = kLimit * 7 / 10 / (size + Format::kRecordOverheadBytes);
+    pass_blocks(holder, 3 * staying, size, [&](Seq seq) { return seq % 2 == 0 && seq < 2 * staying; });
+    EXPECT_FALSE(holder.spool->watch().is_sick()) << size;
+    for (const auto& [seq, entry] : holder.held) ASSERT_TRUE(holder.spool->is_synced(entry)) << seq;
+    holder.restart();
+    for (Seq seq = 0; seq < 2 * staying; seq += 2) ASSERT_TRUE(holder.held.contains(seq)) << seq;
+  }
+}
+
+TEST(Spool, RestsOnceMovingGainsNothing) {
+  Holder holder;
+  pass_blocks(holder, 820, 1000, [](Seq /*seq*/) { return true; });
+  holder.run(millis(1000));
+  const std::int64_t writes = holder.counter(Counter::spool_writes);
+  holder.run(millis(100));
+  EXPECT_EQ(holder.counter(Counter::spool_writes), writes);
+}
+
+TEST(Spool, ConfirmedBlocksThatAStartFindsLeaveRoomInTheHeldMemory) {
+  Holder holder({.sync = micros(50)}, 1, protocol::AckAfter::kDisk);
+  holder.settings.spool.bytes = 1024 * kLimit;
+  holder.settings.held_bytes = 2 * kLimit;
+  holder.restart();
+  pass_blocks(holder, 1000, 8000, [](Seq /*seq*/) { return false; });
+  holder.restart();
+  EXPECT_LT(holder.held_bytes, holder.settings.held_bytes / 3);
+}
+
+TEST(Spool, AStartFindsNoBlockThatWasConfirmedLongAgo) {
+  for (const Seq count : {1, 12}) {
+    Holder holder({.sync = micros(50)}, 1, protocol::AckAfter::kDisk);
+    pass_blocks(holder, count, 100, [](Seq /*seq*/) { return false; });
+    holder.run(millis(11'000));
+    holder.restart();
+    EXPECT_EQ(holder.held.size(), 0U) << count;
+  }
+}
+
+TEST(Spool, ACleanStopLeavesOnlyTheFilesOfUnconfirmedBlocks) {
+  Holder holder({.sync = micros(50)}, 1, protocol::AckAfter::kDisk);
+  pass_blocks(holder, 20, 100, [](Seq seq) { return seq == 0; });
+  holder.host_spool->on_stop();
+  holder.restart();
+  EXPECT_TRUE(holder.held.contains(0));
+  EXPECT_EQ(holder.disk.files().size(), 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(ShareOfFailedWrites, RandomLives, testing::Values(0.0, 0.2));
 
 }  // namespace

@@ -27,7 +27,7 @@ void DiskGate::pass(HeldBlock& block, const Word& word) {
   waiting_.push_back({block.id, word, context_.now});
 }
 
-Nanos DiskGate::on_time() {
+void DiskGate::on_time() {
   const Nanos now = context_.now;
   const spool::HostSpool::Progress& progress = spool_.progress();
   if (std::exchange(writes_seen_, progress.synced_writes) != progress.synced_writes ||
@@ -41,7 +41,11 @@ Nanos DiskGate::on_time() {
       return true;
     });
   }
-  return progress.is_awaited && (context_.shard == 0 || !waiting_.empty()) ? now + kPoll : kNever;
+}
+
+Nanos DiskGate::next_look() const {
+  const bool polls = spool_.progress().is_awaited && (context_.shard == 0 || !waiting_.empty());
+  return polls ? context_.now + kPoll : kNever;
 }
 
 }  // namespace ranpool::server

@@ -36,8 +36,10 @@ class DiskGate {
   bool is_open(const HeldBlock& block) { return !is_on_ || spool_.is_synced(block); }
   /// Says the word now or later. It is dropped if the block is freed first.
   void pass(HeldBlock& block, const Word& word);
-  /// After the spool's own. Returns when to look at the disk again.
-  Nanos on_time();
+  /// After the spool's own.
+  void on_time();
+  /// When to look at the disk again. A write that is seen late counts as slow.
+  Nanos next_look() const;
 
  private:
   struct Waiting {

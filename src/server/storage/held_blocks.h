@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 
 #include "protocol/ledger_messages.h"
 #include "protocol/settings.h"
@@ -12,8 +13,11 @@ namespace ranpool::server {
 /// A shard's held blocks, in order for each place. So a census gets exact answers, however many there are.
 class HeldBlocks {
  public:
-  HeldBlocks(const protocol::Settings& settings, Arena& arena)
-      : arena_(arena), log_(arena), places_per_site_(settings.users_per_site()), sites_(settings.sites) {}
+  /// Only the blocks come from `arena`. The first `prefault` bytes of the tables of places are touched now.
+  HeldBlocks(const protocol::Settings& settings, int shard, Arena& arena, std::size_t prefault)
+      : log_(arena), shard_(shard), places_per_site_(settings.users_per_site()) {
+    grow(settings, prefault);
+  }
   ~HeldBlocks() {
     for (ArenaArray<BlocksOfPlace>& places : sites_) {
       for (BlocksOfPlace& place : places)
@@ -21,7 +25,15 @@ class HeldBlocks {
     }
   }
 
-  void grow(const protocol::Settings& settings) { sites_.resize(settings.sites); }
+  /// Reserves a table for each further site of the shard, so that none can find the memory taken.
+  void grow(const protocol::Settings& settings, std::size_t prefault = 0) {
+    std::size_t added = 0;
+    for (auto site = static_cast<int>(sites_.size()); site < settings.sites; ++site)
+      added += settings.shard_of_site(site) == shard_ ? 1 : 0;
+    const std::size_t table = Arena::footprint_of_buffer(places_per_site_ * sizeof(BlocksOfPlace));
+    arena_of_.resize(settings.sites, added == 0 ? nullptr : &tables_.emplace_back(added * table, prefault));
+    sites_.resize(settings.sites);
+  }
 
   HeldBlock* find(const protocol::CopyId& id) const {
     BlocksOfPlace* place = place_of(id.user);
@@ -56,7 +68,7 @@ class HeldBlocks {
   bool has_served(int site) const { return !sites_[site].empty(); }
   std::size_t size() const { return size_; }
 
-  /// The block must be absent, and of one of the pool's sites. Null if the arena is full.
+  /// The block must be absent, and of one of the shard's sites. Null if the arena is full.
   HeldBlock* insert(const protocol::CopyId& id, Bytes bytes) {
     BlocksOfPlace* place = make_place(id.user);
     const auto [memory, offset] =
@@ -125,7 +137,7 @@ class HeldBlocks {
 
   BlocksOfPlace* make_place(UserId user) {
     ArenaArray<BlocksOfPlace>& places = sites_[user / places_per_site_];
-    if (places.empty()) places = {arena_, places_per_site_};
+    if (places.empty()) places = {*arena_of_[user / places_per_site_], places_per_site_};
     return places.empty() ? nullptr : &places[user % places_per_site_];
   }
 
@@ -134,9 +146,11 @@ class HeldBlocks {
     return site < sites_.size() && !sites_[site].empty() ? &sites_[site][user % places_per_site_] : nullptr;
   }
 
-  Arena& arena_;
   BlockLog log_;
+  int shard_;
   UserId places_per_site_;
+  std::deque<Arena> tables_;      ///< one for each growth of the pool
+  std::vector<Arena*> arena_of_;  ///< by site
   std::vector<ArenaArray<BlocksOfPlace>> sites_;
   std::size_t size_ = 0;
 };

@@ -29,7 +29,8 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Relayer& re
       arena_(quota_.ceiling() + quota_.ceiling() / 4 + BlockLog::kMostBytes,
              context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
       pairing_(context, peers),
-      blocks_(context.settings, arena_),
+      blocks_(context.settings, context.shard, arena_,
+              context.host.prefault() ? 4 * kMegabyte / context.settings.shards : 0),
       gate_(context, spool_, blocks_,
             [this](HeldBlock& block, const DiskGate::Word& word) { say(block, word); }) {
   spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
@@ -307,9 +308,16 @@ Nanos Store::on_time(bool has_spare_time) {
   context_.counters.set(node::Counter::held_bytes, static_cast<std::int64_t>(quota_.bytes()));
   context_.counters.set(node::Counter::single_copy_blocks, held - pairing_.paired());
   const Nanos next = std::min(wake, write_spool());
-  if (!gate_.is_on()) return next;
-  sites_.set_disk_sick(spool_.watch().is_sick());
-  return std::min(next, gate_.on_time());
+  if (gate_.is_on()) {
+    sites_.set_disk_sick(spool_.watch().is_sick());
+    gate_.on_time();
+  }
+  return next;
+}
+
+Nanos Store::write_spool() {
+  const Nanos next = spool_.on_time(quota_.bytes());
+  return std::min(next, gate_.next_look());
 }
 
 }  // namespace ranpool::server

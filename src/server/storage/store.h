@@ -67,7 +67,7 @@ class Store {
   void on_peer_change(NodeId peer, Peers::Change change);
   Nanos on_time(bool has_spare_time);
   /// A part of that.
-  Nanos write_spool() { return spool_.on_time(quota_.bytes()); }
+  Nanos write_spool();
 
  private:
   bool is_sound(const protocol::Copy& copy, Bytes bytes);
