@@ -14,6 +14,8 @@ namespace ranpool::live {
 namespace {
 constexpr std::size_t kSenderOffset = 4;
 constexpr std::size_t kMostPartsPerSegment = 3;
+// The route, and so the device, may have changed by then. A try costs one system call.
+constexpr int kFlushesUntilNextTrain = 1000;
 }  // namespace
 
 Sender::Sender(const Socket& listening, const Routes& routes, node::Counters& counters)
@@ -69,7 +71,7 @@ Sender::Packet& Sender::couple(const sockaddr_in& address, Bytes datagram) {
            (packet.shard == shard || packet.kind == Packet::Kind::kBundle);
   });
   const std::size_t full = routes_->packet_bytes();
-  if (sends_trains_ && last != waiting.rend() && last->kind != Packet::Kind::kBundle &&
+  if (trainless_flushes_ == 0 && last != waiting.rend() && last->kind != Packet::Kind::kBundle &&
       last->kind != Packet::Kind::kPing && last->from == from && last->bytes % full == 0 &&
       last->bytes + full <= std::min(kMaxPacketBytes, kMaxSegments * full) &&
       last->count + kMostPartsPerSegment <= kMaxBundled) {
@@ -146,29 +148,34 @@ void Sender::send(std::uint8_t flow, std::span<Packet* const> packets) {
       continue;
     }
     Packet& refused = *packets[sent++];
-    // Older kernels cut up trains only for a device that computes checksums, and some drivers for none.
+    // Older kernels cut up trains only for a device that computes checksums, and some drivers for none. But a
+    // blackhole route gives EINVAL too, for the pieces as well.
     if (refused.kind == Packet::Kind::kTrain && (errno == EIO || errno == EINVAL)) {
-      sends_trains_ = false;
-      send_uncoupled(*socket, refused);
+      if (send_uncoupled(*socket, refused)) trainless_flushes_ = kFlushesUntilNextTrain;
     } else {
       lose(refused, errno);
     }
   }
 }
 
-void Sender::send_uncoupled(const Socket& socket, Packet& train) {
+bool Sender::send_uncoupled(const Socket& socket, Packet& train) {
   for (std::size_t part = 1; part <= train.count;) {
     msghdr piece{
         .msg_name = &train.address, .msg_namelen = sizeof(sockaddr_in), .msg_iov = &train.parts[part]};
     for (std::size_t bytes = 0; bytes < routes_->packet_bytes() && part <= train.count; ++piece.msg_iovlen)
       bytes += train.parts[part++].iov_len;
-    if (sendmsg(socket.number(), &piece, MSG_DONTWAIT) < 0) return lose(train, errno);
+    if (sendmsg(socket.number(), &piece, MSG_DONTWAIT) < 0) {
+      lose(train, errno);
+      return false;
+    }
   }
+  return true;
 }
 
 void Sender::flush() {
   std::array<Packet*, kMaxPackets> order;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   std::span<Packet*> left(order.data(), std::exchange(count_, 0));
+  if (trainless_flushes_ > 0 && !left.empty()) --trainless_flushes_;
   for (std::size_t i = 0; i < left.size(); ++i) {
     left[i] = &packets_[i];
     newest_bundle_[packets_[i].destination] = nullptr;

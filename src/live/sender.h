@@ -69,7 +69,8 @@ class Sender {
   void describe(Packet& packet, msghdr& header);
   std::uint8_t flow_of(const Packet& packet) const { return host_.is_loopback() ? 0 : packet.shard; }
   void send(std::uint8_t flow, std::span<Packet* const> packets);
-  void send_uncoupled(const Socket& socket, Packet& train);
+  /// Returns whether all went out.
+  bool send_uncoupled(const Socket& socket, Packet& train);
   void lose(const Packet& packet, int error);
 
   Address host_;
@@ -79,7 +80,7 @@ class Sender {
   const Routes* routes_;
   node::Counters* counters_;
   Control segment_size_{};
-  bool sends_trains_ = true;
+  int trainless_flushes_ = 0;  ///< that are left, since the kernel took a train only in pieces
   ParityMaker parity_;
   std::vector<Packet*> newest_bundle_;  ///< by destination
   std::vector<Packet> packets_{kMaxPackets};

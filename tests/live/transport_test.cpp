@@ -98,6 +98,43 @@ TEST(Sender, ATrainThatIsRefusedIsSentPieceByPiece) {
   EXPECT_EQ(counters.get(node::Counter::unsent_datagrams), 0);
 }
 
+TEST(Sender, SendsTrainsAgainAfterAnErrorThatHasPassed) {
+  test::Listener listener;
+  listener.socket.accept_trains();
+  const Socket socket;
+  AddressBook book;
+  book.nodes = {{kServer0, socket.address()}, {kServer1, listener.socket.address()}};
+  book.bundle = false;
+  const Routes routes(book, kServer0, 1500);
+  node::Counters counters;
+  const int its_socket = Socket().number();
+  Sender sender(socket, routes, counters);
+  const Buffer datagram = test::numbered({kServer0, kServer1, {}}, 1, 4000);
+  const auto leaves_as_a_train = [&] {
+    const auto packets = listener.packets;
+    const std::size_t pieces = listener.heard.size() + 3;
+    sender.add(routes.direct(kServer1), datagram);
+    sender.flush();
+    return listener.hears(pieces) && listener.packets == packets + 1;
+  };
+
+  // Port 0 gives EINVAL for every packet, as a blackhole route does.
+  sockaddr_in nowhere = listener.socket.address().native();
+  nowhere.sin_port = 0;
+  sender.add(nowhere, datagram);
+  sender.flush();
+  EXPECT_EQ(counters.last_send_error(), EINVAL);
+  EXPECT_TRUE(leaves_as_a_train());
+
+  for (const int off : {1, 0}) {
+    ASSERT_EQ(setsockopt(its_socket, SOL_SOCKET, SO_NO_CHECK, &off, sizeof off), 0);
+    EXPECT_FALSE(leaves_as_a_train());
+  }
+  int tries = 0;
+  while (tries < 2000 && !leaves_as_a_train()) ++tries;
+  EXPECT_LT(tries, 2000);
+}
+
 class Trains : public testing::Test {
  protected:
   static constexpr std::size_t kFull = 1500 - node::kIpUdpBytes;

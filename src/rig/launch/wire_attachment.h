@@ -8,6 +8,8 @@ namespace ranpool::rig {
 
 /// The wire of a run with this address book.
 Wire::Shape wire_shape(const Scenario& scenario, const live::AddressBook& book);
+/// Throws InputError if the servers of a run on memif could not name all of their frames.
+void check_memif_memory(const Wire& wire, const protocol::Settings& settings);
 
 /// Under `ranpool run` the sites and the switch are on the wire, and with DPDK all nodes are.
 class WireAttachment final : public daemon::Attachment {

@@ -177,6 +177,15 @@ TEST_F(RunTest, TheRigsCardServesThroughACrashAndARestart) {
   EXPECT_TRUE(read_run_facts(out).drained);
 }
 
+// A build without DPDK refuses it too.
+TEST_F(RunTest, RefusesMoreFramesThanMemifCanName) {
+  Child::Command run = play("duration_s: 0.001");
+  for (const char* key : {"fronthaul.transport=dpdk", "fronthaul.mtu=64000", "pool.servers=2",
+                          "pool.cores_per_server=40", "pool.shards=40"})
+    run.arguments.insert(run.arguments.end(), {"--set", key});
+  EXPECT_EQ(status_of(run), 2);
+}
+
 TEST_F(RunTest, ADrainedServerIsStoppedAndReturns) {
   EXPECT_THAT(
       status_of(play("duration_s: 0.25, events: [{at_s: 0.02, do: drain, node: server-0, for_s: 0.2}]")),
