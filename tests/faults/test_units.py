@@ -37,12 +37,22 @@ class Units(FaultTest):
         Path("state").mkdir()
 
     def test_units_wait_for_the_mounts_of_their_folders(self) -> None:
-        below: dict[str, list[str]] = {"server": ["spool"], "site": [], "upper": ["spool", "shared-ledgers"]}
+        below: dict[str, list[str]] = {"server": [], "site": [], "upper": ["spool", "shared-ledgers"]}
         for kind, names in below.items():
             text = unit(f"ranpool-{kind}@.service")
             waited = " ".join(re.findall(r"^RequiresMountsFor=(.*)$", text, re.MULTILINE)).split()
             for folder in "/var/lib/ranpool", "/etc/ranpool/keys", *(f"/var/lib/ranpool/{n}" for n in names):
                 self.assertIn(folder, waited)
+
+    def test_server_unit_waits_for_its_spools_mount_and_runs_without_it(self) -> None:
+        text = unit("ranpool-server@.service")
+
+        def words(key: str) -> list[str]:
+            return " ".join(re.findall(rf"^{key}=(.*)$", text, re.MULTILINE)).split()
+
+        for key in "Wants", "After":
+            self.assertIn("var-lib-ranpool-spool.mount", words(key))
+        self.assertNotIn("/var/lib/ranpool/spool", words("RequiresMountsFor"))
 
     def test_units_slow_a_crash_loop_down_and_no_other_start(self) -> None:
         write("sleep", '#!/bin/sh\necho "$1"\n')
