@@ -1,6 +1,6 @@
 """Two copies are never on one host."""
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, open_bug
 
 
 class FailureDomains(FaultTest):
@@ -21,6 +21,17 @@ class FailureDomains(FaultTest):
         pool.allow_service(0.2, 100)
         acks = [ack for ack in pool.site.records("pass") if (ack.place, ack.seq) not in planned]
         self.assertEqual(len(acks), 0, "blocks are acknowledged while only one host has servers")
+
+    @open_bug("L32")
+    def test_two_servers_on_one_kernel_are_no_two_domains(self) -> None:
+        # The hosts of every test are such containers.
+        pool = self.use(Pool(servers=2))
+        for server in pool.servers:
+            server.may_exit = True
+        pool.start()
+        self.assertFalse(
+            pool.allow_service(0.3), "blocks are acknowledged that one kernel's crash would take"
+        )
 
     def test_spare_is_added_at_a_second_address_of_a_host(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
