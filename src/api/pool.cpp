@@ -247,7 +247,7 @@ void attach(const Network& known, std::atomic<bool>& has_told, daemon::NodeOptio
   node.before_turns = options.before_turns;
   if (!daemon::Visit::has_door(node.folder, node.node)) {
     // Only `ranpool run` leaves the epoch open.
-    if (live::read_address_book(node.folder / daemon::kAddressBookFile).epoch == 0) {
+    if (live::read_timing(node.folder / daemon::kAddressBookFile).epoch == 0) {
       throw InputError(fmt::format("{}: the run is over, or was not started with --outside {}",
                                    node.folder.string(), node.node.name()));
     }
@@ -284,7 +284,7 @@ Pool::Pool(const fs::path& folder, std::chrono::milliseconds wait)
     std::this_thread::sleep_for(std::chrono::milliseconds(kPollMs));
   }
   const config::Deployment deployment = deployment_in(folder_, {});
-  network_ = network_of(deployment, live::read_address_book(folder_ / daemon::kAddressBookFile).epoch);
+  network_ = network_of(deployment, live::read_timing(folder_ / daemon::kAddressBookFile).epoch);
   decodes_ = !deployment.settings.phy.samples_carry_payload();
 }
 

@@ -34,7 +34,7 @@ void add_salvage(CLI::App& app, ExitStatus& status) {
     daemon::take_applied(deployment, heir.folder);
     const daemon::Salvage result =
         daemon::salvage(options->from, heir, deployment.settings,
-                        live::read_address_book(heir.folder / daemon::kAddressBookFile).epoch);
+                        live::read_timing(heir.folder / daemon::kAddressBookFile).epoch);
     for (const std::string& trouble : result.troubles) fmt::print(stderr, "ranpool: {}\n", trouble);
     fmt::print("Copied {} blocks into {}.\n", result.blocks, daemon::spool_folder(heir).string());
     if (result.blocks > 0) fmt::print("Start {} to deliver them.\n", heir.node.name());

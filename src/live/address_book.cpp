@@ -1,5 +1,6 @@
 #include "live/address_book.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netdb.h>
 #include <yaml-cpp/yaml.h>
@@ -11,11 +12,12 @@
 #include "base/error.h"
 #include "base/shortage.h"
 #include "live/durable_file.h"
+#include "live/look_up.h"
 
 namespace ranpool::live {
 namespace {
 
-// Each may take a look-up's whole time, so with more the name server is taken to be away.
+// With more, the name server is taken to be away.
 constexpr std::size_t kMostUnanswered = 4;
 
 struct UnknownName : InputError {
@@ -71,8 +73,40 @@ std::vector<Address> addresses_of(const YAML::Node& list) {
 
 std::string host_of(const std::string& text) { return text.substr(0, text.rfind(':')); }
 
+/// On loopback.
+std::optional<Address> port_of(const std::string& text) {
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string::npos || colon == 0) return std::nullopt;
+  return Address::parse("127.0.0.1" + text.substr(colon));
+}
+
+Address resolve_by(const std::string& text, const std::function<Found(const std::string&)>& find) {
+  // The port first, so that a mistake in it costs no look-up.
+  std::optional<Address> address = port_of(text);
+  if (!address) throw InputError(fmt::format("'{}' is not a host and a port, such as pool-3:4000", text));
+  if (const std::optional<Address> in_numbers = Address::parse(text)) return *in_numbers;
+  const Found found = find(host_of(text));
+  if (found.addresses.empty()) throw UnknownName(host_of(text), found.error);
+  address->host = ntohl(inet_addr(found.addresses.front().c_str()));
+  return *address;
+}
+
+std::map<std::string, Found> look_up_hosts(const YAML::Node& nodes) {
+  std::map<std::string, Found> hosts;
+  std::vector<std::pair<const std::string, Found>*> asked;
+  for (const auto& entry : nodes) {
+    const std::string& text = entry.second.Scalar();
+    if (!port_of(text) || Address::parse(text)) continue;
+    if (const auto [host, is_new] = hosts.try_emplace(host_of(text)); is_new) asked.push_back(&*host);
+  }
+  side_by_side(asked.size(),
+               [&](std::size_t index) { asked[index]->second = look_up(asked[index]->first, AF_INET); });
+  return hosts;
+}
+
 void read_nodes(const YAML::Node& map, AddressBook& book) {
   if (!map.IsMap()) reject(map, "expected nodes with their addresses");
+  const std::map<std::string, Found> hosts = look_up_hosts(map);
   std::set<std::string> failed;
   std::size_t unanswered = 0;
   std::map<Address, NodeId> listeners;
@@ -86,7 +120,8 @@ void read_nodes(const YAML::Node& map, AddressBook& book) {
     const std::string& text = entry.second.Scalar();
     Address address;
     try {
-      if (!failed.contains(host_of(text))) address = resolve(text);
+      if (!failed.contains(host_of(text)))
+        address = resolve_by(text, [&](const std::string& host) { return hosts.at(host); });
     } catch (const UnknownName& error) {
       if (error.is_unanswered && ++unanswered > kMostUnanswered) reject(entry.second, error.what());
       failed.insert(host_of(text));
@@ -149,41 +184,7 @@ YAML::Node list_of(const std::vector<Address>& addresses, const HostsByPort& hos
   return list;
 }
 
-}  // namespace
-
-Address resolve(const std::string& text) {
-  const std::size_t colon = text.rfind(':');
-  // The port first, so that a mistake in it costs no look-up.
-  std::optional<Address> address;
-  if (colon != std::string::npos && colon > 0) address = Address::parse("127.0.0.1" + text.substr(colon));
-  if (!address) throw InputError(fmt::format("'{}' is not a host and a port, such as pool-3:4000", text));
-
-  addrinfo wanted{};
-  wanted.ai_family = AF_INET;
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(text.substr(0, colon).c_str(), nullptr, &wanted, &found); error != 0) {
-    throw UnknownName(host_of(text), error);
-  }
-  address->host = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
-  freeaddrinfo(found);
-  return *address;
-}
-
-std::vector<NodeId> AddressBook::may_join() const {
-  std::vector<NodeId> all = spares;
-  for (const auto& [node, name] : unresolved) all.push_back(node);
-  return all;
-}
-
-std::vector<NodeId> AddressBook::hosted_with(NodeId node) const {
-  std::vector<NodeId> hosted;
-  for (const auto& [id, address] : nodes) {
-    if (address == nodes.at(node)) hosted.push_back(id);
-  }
-  return hosted;
-}
-
-AddressBook read_address_book(const std::filesystem::path& file) {
+AddressBook read_book(const std::filesystem::path& file, bool with_addresses) {
   if (!std::filesystem::is_regular_file(file)) throw InputError(file.string() + ": no such file");
   try {
     const YAML::Node root = YAML::LoadFile(file.string());
@@ -193,7 +194,8 @@ AddressBook read_address_book(const std::filesystem::path& file) {
     for (const auto& entry : root) {
       if (!keys.insert(entry.first.Scalar()).second)
         reject(entry.first, fmt::format("{} is given twice", entry.first.Scalar()));
-      read_key(entry.first, entry.second, book);
+      if (with_addresses || entry.first.Scalar() == "epoch_ns" || entry.first.Scalar() == "time_scale")
+        read_key(entry.first, entry.second, book);
     }
     if (book.switch_uplink.empty() != book.switch_downlink.empty()) {
       reject(root, "give both switch_uplink and switch_downlink, or neither");
@@ -218,6 +220,33 @@ AddressBook read_address_book(const std::filesystem::path& file) {
     if (dynamic_cast<const YAML::BadFile*>(&error) != nullptr) throw_if_shortage(file.native());
     throw InputError(fmt::format("{}:{}: {}", file.string(), error.mark.line + 1, error.msg));
   }
+}
+
+}  // namespace
+
+Address resolve(const std::string& text) {
+  return resolve_by(text, [](const std::string& host) { return look_up(host, AF_INET); });
+}
+
+std::vector<NodeId> AddressBook::may_join() const {
+  std::vector<NodeId> all = spares;
+  for (const auto& [node, name] : unresolved) all.push_back(node);
+  return all;
+}
+
+std::vector<NodeId> AddressBook::hosted_with(NodeId node) const {
+  std::vector<NodeId> hosted;
+  for (const auto& [id, address] : nodes) {
+    if (address == nodes.at(node)) hosted.push_back(id);
+  }
+  return hosted;
+}
+
+AddressBook read_address_book(const std::filesystem::path& file) { return read_book(file, true); }
+
+Timing read_timing(const std::filesystem::path& file) {
+  const AddressBook book = read_book(file, false);
+  return {book.epoch, book.time_scale};
 }
 
 std::optional<WallNanos> read_epoch(const std::filesystem::path& file) {

@@ -48,8 +48,14 @@ Address resolve(const std::string& text);
 /// Names to write in place of the hosts of addresses with these ports.
 using HostsByPort = std::map<std::uint16_t, std::string>;
 
-/// YAML. Host names are resolved now. Throws InputError.
+/// YAML. Host names are resolved now, side by side. Throws InputError.
 AddressBook read_address_book(const std::filesystem::path& file);
+struct Timing {
+  WallNanos epoch = 0;
+  double time_scale = 1;
+};
+/// Only that, which takes no look-up. Throws InputError.
+Timing read_timing(const std::filesystem::path& file);
 /// Only its `epoch_ns`, which takes no look-up. Nothing if the file cannot be read.
 std::optional<WallNanos> read_epoch(const std::filesystem::path& file);
 void write_address_book(const std::filesystem::path& file, const AddressBook& book,

@@ -1,8 +1,10 @@
 #include "live/name_watch.h"
 
+#include <mutex>
 #include <thread>
 
 #include "base/error.h"
+#include "live/look_up.h"
 #include "live/network_check.h"
 
 namespace ranpool::live {
@@ -12,15 +14,18 @@ namespace {
 using NodesByName = std::map<std::string, std::vector<NodeId>>;
 
 std::map<NodeId, Address> resolve_some(const NodesByName& names, NameWatch::Resolver resolver) {
+  const std::vector<NodesByName::value_type> asked(names.begin(), names.end());
   std::map<NodeId, Address> found;
-  for (const auto& [name, nodes] : names) {
+  std::mutex mutex;
+  side_by_side(asked.size(), [&](std::size_t index) {
     try {
-      const Address address = resolver(name);
-      for (const NodeId node : nodes) found[node] = address;
+      const Address address = resolver(asked[index].first);
+      const std::scoped_lock lock(mutex);
+      for (const NodeId node : asked[index].second) found[node] = address;
     } catch (const InputError&) {
       // The node keeps any address that it has.
     }
-  }
+  });
   return found;
 }
 

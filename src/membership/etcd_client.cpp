@@ -1,8 +1,11 @@
 #include "membership/etcd_client.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+
+#include "live/look_up.h"
 
 namespace ranpool::membership {
 namespace {
@@ -11,9 +14,10 @@ using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
 constexpr Millis kRequestLimit{3000};
-// A takeover waits for a read. While reads are quick, a member that takes this long is passed over.
+// A takeover waits for a read. While reads are quick, the others are asked if a member takes this long.
 constexpr Millis kQuickLimit{250};
 constexpr Millis kProbeLimit{1000};
+constexpr Millis kBetweenProbes{50};
 // etcd works on at a login that its client has given up. So once every member has been late with one, all
 // nodes are probably logging in, and each waits for its own to have its turn.
 constexpr Millis kQueuedLoginLimit{60'000};
@@ -37,11 +41,26 @@ struct Refusal : std::runtime_error {
   bool needs_no_login;
 };
 
+std::string cannot_use(const std::vector<std::string>& causes) {
+  return fmt::format("cannot use etcd at {}", fmt::join(causes, "; "));
+}
+
+bool is_of_user(const std::exception& error) {
+  const auto* refusal = dynamic_cast<const Refusal*>(&error);
+  return refusal != nullptr && refusal->of_user;
+}
+
+// Only a member that has a leader, and is up to date, gets as far as the user of a read. So it takes no
+// login.
+bool passes_probe(HttpClient& http, const std::string& url, Millis limit, const std::stop_token& stop) {
+  return http.post({url, R"({"key": "AA=="})", "", limit}, stop).status != kHttpUnavailable;
+}
+
 }  // namespace
 
 json EtcdClient::ask(const Call& call, const std::string& token, const std::stop_token& stop) {
-  const HttpClient::Reply reply =
-      http_.post({url(call.member, call.method), call.body, token, call.limit}, stop);
+  const HttpClient::Reply reply = http_.post(
+      {url(call.member, call.method), call.body, token, call.limit, {}, call.limit >= kRequestLimit}, stop);
   json body = json::parse(reply.body, nullptr, false);
   if (reply.status == kHttpOk && body.contains("header")) return body;
   const bool has_message = body.contains("message") && body.at("message").is_string();
@@ -82,9 +101,7 @@ std::string EtcdClient::log_in(std::size_t member, const std::stop_token& stop) 
 
 bool EtcdClient::answers_without_token(std::size_t member, const std::stop_token& stop) {
   try {
-    // Only one that has a leader, and is up to date, gets as far as the user of a read.
-    return http_.post({url(member, "kv/range"), R"({"key": "AA=="})", "", kProbeLimit}, stop).status !=
-           kHttpUnavailable;
+    return passes_probe(http_, url(member, "kv/range"), kProbeLimit, stop);
   } catch (const HttpClient::NoReply&) {
     return false;
   }
@@ -110,7 +127,7 @@ json EtcdClient::ask_as_user(const Call& call, const std::stop_token& stop) {
 }
 
 json EtcdClient::ask_any(Call call, const std::stop_token& stop) {
-  std::string causes = "cannot use etcd at ";
+  std::vector<std::string> causes;
   const std::size_t first = session_->member();
   for (std::size_t tried = 0; tried < config_.endpoints.size(); ++tried) {
     call.member = (first + tried) % config_.endpoints.size();
@@ -119,26 +136,57 @@ json EtcdClient::ask_any(Call call, const std::stop_token& stop) {
       session_->set_member(call.member);
       return reply;
     } catch (const std::exception& error) {
-      causes += fmt::format("{}{}: {}", tried == 0 ? "" : "; ", config_.endpoints[call.member], error.what());
-      if (const auto* refusal = dynamic_cast<const Refusal*>(&error); refusal != nullptr && refusal->of_user)
-        throw EtcdDenial(causes);
+      causes.push_back(fmt::format("{}: {}", config_.endpoints[call.member], error.what()));
+      if (is_of_user(error)) throw EtcdDenial(cannot_use(causes));
     }
   }
-  throw std::runtime_error(causes);
+  throw std::runtime_error(cannot_use(causes));
+}
+
+// During an election no member answers, and nothing says which of them will afterwards.
+void EtcdClient::find_member(std::optional<std::size_t> late, const std::stop_token& stop) {
+  std::stop_source ended;
+  const std::stop_callback on_stop(stop, [&ended] { ended.request_stop(); });
+  std::vector<std::string> causes(config_.endpoints.size());
+  std::atomic<bool> is_found = false;
+  live::side_by_side(causes.size(), [&](std::size_t member) {
+    if (member == late) pause_for(kProbeLimit, ended.get_token());
+    const Clock::time_point end = Clock::now() + kRequestLimit;
+    try {
+      HttpClient http(config_);
+      for (Millis left = kRequestLimit;
+           !passes_probe(http, url(member, "kv/range"), left, ended.get_token());) {
+        pause_for(kBetweenProbes, ended.get_token());
+        left = std::chrono::ceil<Millis>(end - Clock::now());
+        if (left < kQuickLimit) throw std::runtime_error("status 503, as when it has no leader");
+      }
+      if (!is_found.exchange(true)) session_->set_member(member);
+      ended.request_stop();
+    } catch (const std::exception& error) {
+      causes[member] = fmt::format("{}: {}", config_.endpoints[member], error.what());
+    }
+  });
+  if (!is_found) throw std::runtime_error(cannot_use(causes));
 }
 
 json EtcdClient::read(const std::string& method, const json& request, const std::stop_token& stop) {
-  if (was_quick_ && config_.endpoints.size() > 1) {
+  const auto timed = [this](const auto& get) {
+    const Clock::time_point start = Clock::now();
+    json reply = get();
+    last_read_ = Clock::now() - start;
+    return reply;
+  };
+  if (const std::size_t member = session_->member(); config_.endpoints.size() > 1) {
+    const Millis limit = std::clamp(std::chrono::ceil<Millis>(2 * last_read_), kQuickLimit, kRequestLimit);
     try {
-      return ask_any({method, request.dump(), kQuickLimit}, stop);
-    } catch (const std::runtime_error&) {
-      was_quick_ = false;
+      return timed([&] { return ask_as_user({method, request.dump(), limit, member}, stop); });
+    } catch (const HttpClient::NoReply& failure) {
+      find_member(failure.timed_out ? std::optional(member) : std::nullopt, stop);
+    } catch (const std::exception& error) {
+      if (!is_of_user(error)) find_member(std::nullopt, stop);
     }
   }
-  const Clock::time_point start = Clock::now();
-  json reply = ask_any({method, request.dump(), kRequestLimit}, stop);
-  was_quick_ = Clock::now() - start < kQuickLimit / 2;
-  return reply;
+  return timed([&] { return ask_any({method, request.dump(), kRequestLimit}, stop); });
 }
 
 json EtcdClient::write(const std::string& method, const json& request, const std::stop_token& stop) {

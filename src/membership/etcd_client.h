@@ -63,6 +63,9 @@ class EtcdClient {
 
   /// Tries each member once, from the one that answered last.
   nlohmann::json ask_any(Call call, const std::stop_token& stop);
+  /// Asks the members side by side, and makes the first that could answer a read the session's. One that has
+  /// just been `late` is asked only if the others are slow too.
+  void find_member(std::optional<std::size_t> late, const std::stop_token& stop);
   nlohmann::json ask_as_user(const Call& call, const std::stop_token& stop);
   nlohmann::json ask(const Call& call, const std::string& token, const std::stop_token& stop);
   std::string log_in(std::size_t member, const std::stop_token& stop);
@@ -74,8 +77,8 @@ class EtcdClient {
   EtcdConfig config_;
   std::shared_ptr<EtcdSession> session_;
   HttpClient http_;
-  bool was_quick_ = false;       ///< the last read
-  std::size_t late_logins_ = 0;  ///< running
+  std::chrono::steady_clock::duration last_read_ = {};  ///< how long it took
+  std::size_t late_logins_ = 0;                         ///< running
 };
 
 }  // namespace ranpool::membership

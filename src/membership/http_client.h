@@ -16,6 +16,9 @@ class HttpClient {
     /// For a reply that never ends: whether what has come so far is enough. Running out of time is then no
     /// error.
     std::function<bool(const std::string&)> enough = {};
+    /// Whether the first look-up of the host's name may take longer than `limit`. No look-up counts against
+    /// it.
+    bool waits_for_name = true;
   };
   struct Reply {
     int status = 0;

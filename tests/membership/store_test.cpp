@@ -4,6 +4,7 @@
 #include <future>
 
 #include "membership/store_fixture.h"
+#include "support/open_bug.h"
 
 namespace ranpool::membership {
 namespace {
@@ -207,6 +208,29 @@ TEST(Etcd, AChangeThatIsSentAgainIsNotTakenForALostRace) {
   EXPECT_FALSE(store.replace(before, "later", {}));
 }
 
+TEST(Etcd, TheTurnsOfTheLargestPoolFitAfterABlackout) {
+  const EtcdServer etcd;
+  EtcdStore store(etcd.config());
+  const auto fits = [&](int sites) {
+    constexpr std::uint64_t kId = ~std::uint64_t{0};
+    TurnBook book;
+    for (int site = 0; site < sites; ++site) {
+      book.turns[site] = {.number = 2, .value = kId, .unheard = {239}};
+      book.turns[site].holder = {0, kId, 2};
+      book.turns[site].warrant = 2;
+      book.folders[NodeId::site(site)] = kId;
+    }
+    try {
+      return store.replace(store.read({}), book.json({}), {});
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  };
+  EXPECT_TRUE(fits(5000));
+  const test::OpenBug open("O8208");
+  EXPECT_TRUE(fits(10'000));
+}
+
 TEST(Etcd, AWatchFromACompactedRevisionEndsAtOnce) {
   const EtcdServer etcd;
   EtcdStore store(etcd.config());
@@ -302,6 +326,24 @@ TEST(Etcd, AMemberThatHasGoneIsFoundOutOnceForAllKeys) {
   stores.turns->read({});
   pollfd second{silent.descriptor(), POLLIN, 0};
   EXPECT_EQ(poll(&second, 1, 0), 0);
+}
+
+TEST(Etcd, AReadWaitsForNoMemberThatHangsWhileAnotherComesBack) {
+  const EtcdServer etcd;
+  for (const bool hung_is_first : {true, false}) {
+    const Port hung;
+    ASSERT_EQ(listen(hung.descriptor(), 16), 0);
+    EtcdConfig config = etcd.config();
+    config.endpoints.insert(hung_is_first ? config.endpoints.begin() : config.endpoints.end(), hung.url());
+    // As during an election.
+    etcd.signal(SIGSTOP);
+    EtcdStore store(config);
+    auto read = std::async(std::launch::async, [&] { return can_read(store); });
+    std::this_thread::sleep_for(Millis(600));
+    etcd.signal(SIGCONT);
+    EXPECT_EQ(read.wait_for(Millis(2000)), std::future_status::ready);
+    EXPECT_TRUE(read.get());
+  }
 }
 
 TEST(SecureEtcd, ATokenFromBeforeARestoreIsGivenUp) {

@@ -193,7 +193,7 @@ bool upgrade_state(const daemon::NodeOptions& options, const Scenario& scenario)
   const live::Descriptor file = daemon::open_if_there(path);
   if (file.number() < 0) return false;
   daemon::Stamp then = daemon::Stamp::of(file);
-  daemon::Stamp now = daemon::stamp_for(live::read_address_book(options.folder / kAddressBookFile).epoch);
+  daemon::Stamp now = daemon::stamp_for(live::read_timing(options.folder / kAddressBookFile).epoch);
   const bool is_first = then.format == daemon::kReleasedFormats[0];
   const bool is_second = then.format == daemon::kReleasedFormats[1] && then.boot == now.boot;
   if ((is_first && then.epoch == 0) || then.epoch != now.epoch || !(is_first || is_second)) return false;
