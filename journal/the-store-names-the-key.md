@@ -30,6 +30,8 @@ Only the chosen one was built.
 
 ## What is left
 
+Numbers could not order a command that follows a loss, so [entries do now](the-store-orders-keys.md).
+
 A node serves once it has read the store, and does not wait for its own entry to be written. A store on a full disk would otherwise stop an upgraded pool. So two first starts with different keys may both run for a second, though they cannot hear each other.
 
 If the store and every folder's copy are lost, the next start is a first one again.

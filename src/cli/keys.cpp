@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/pool_folder.h"
 #include "daemon/key_survey.h"
+#include "live/durable_file.h"
 #include "live/system.h"
 #include "membership/map_store.h"
 #include "ops/key_files.h"
@@ -15,6 +18,8 @@ namespace {
 using ops::KeyStep;
 
 constexpr int kLongestWaitSeconds = 86'400;
+// In the folder of keys: the entry that `enter` made, for a rotation that can read no record of it.
+constexpr const char* kEntryFile = "entry";
 
 struct Options {
   std::filesystem::path folder;
@@ -65,45 +70,111 @@ void change(const Options& options, const std::function<void(ops::KeyFile&)>& al
              options.keys.string());
 }
 
-/// Changes the pool's record of its keys, in the folder and in etcd, and gives each what the other has.
-/// Returns why each that has not taken it could not, by whether it is the map's store.
-std::map<bool, std::string> change_record(const Options& options, const Pool& pool,
-                                          const std::function<void(ops::KeyRecord&)>& alter) {
+/// Why each that has not taken a change of the record could not.
+struct Failures {
+  std::optional<std::string> of_store;
+  std::optional<std::string> of_copy;
+  bool is_recorded = false;
+};
+
+/// Changes the pool's record of its keys in the map's store, and then the folder's copy of it. `alter` is
+/// called again for each try, and lastly without `is_for_store` if the store has failed.
+Failures change_record(const Options& options, const Pool& pool,
+                       const std::function<void(ops::KeyRecord&, bool is_for_store)>& alter) {
+  using From = ops::KeyRecord::From;
   const auto stores = membership::open_withdrawal_stores(options.folder);
-  ops::KeyRecord record(pool.settings.epoch);
-  std::map<bool, std::string> failures;
-  const auto for_each_store = [&](const std::function<void(membership::MapStore&)>& use) {
-    for (const auto& store : stores) {
-      try {
-        if (!failures.contains(store == stores.back())) use(*store);
-      } catch (const std::runtime_error& error) {
-        failures[store == stores.back()] = fmt::format("{}: {}", store->name(), error.what());
-      }
+  membership::MapStore& store = *stores.back();
+  membership::MapStore& copy = *stores.front();
+  const auto failure_of = [](const membership::MapStore& used,
+                             const std::function<void()>& use) -> std::optional<std::string> {
+    try {
+      use();
+      return std::nullopt;
+    } catch (const std::runtime_error& error) {
+      return fmt::format("{}: {}", used.name(), error.what());
     }
   };
-  for_each_store([&](membership::MapStore& store) { record.merge(store.read({}).text.value_or("")); });
-  alter(record);
-  for_each_store([&](membership::MapStore& store) {
-    membership::MapStore::Stored stored;
+  Failures failures;
+  ops::KeyRecord known(pool.settings.epoch);
+  membership::MapStore::Stored stored;
+  const auto read = [&](membership::MapStore& from) {
+    stored = from.read({});
+    known.merge(stored.text.value_or(""), &from == &store ? From::kStore : From::kCopy);
+  };
+  if (&copy != &store) failures.of_copy = failure_of(copy, [&] { read(copy); });
+  while (!failures.is_recorded && !failures.of_store) {
+    failures.of_store = failure_of(store, [&] { read(store); });
+    if (failures.of_store) break;
+    ops::KeyRecord changed = known;
+    alter(changed, true);
+    failures.of_store = failure_of(store, [&] {
+      failures.is_recorded = changed.text() == stored.text || store.replace(stored, changed.text(), {});
+    });
+    if (failures.is_recorded) known = changed;
+  }
+  if (failures.of_store) alter(known, false);
+  if (&copy == &store || failures.of_copy) return failures;
+  failures.of_copy = failure_of(copy, [&] {
     do {
-      stored = store.read({});
-      record.merge(stored.text.value_or(""));
-    } while (record.text() != stored.text.value_or("") && !store.replace(stored, record.text(), {}));
+      read(copy);
+    } while (known.text() != stored.text && !copy.replace(stored, known.text(), {}));
+    failures.is_recorded = true;
   });
   return failures;
 }
 
-/// Records what a step has done to the file. Returns whether the folder or etcd has taken it.
-bool record_step(const Options& options, const Pool& pool, const ops::KeyFile& master, const char* remedy) {
-  const auto failures = change_record(options, pool, [&](ops::KeyRecord& record) {
-    if (!record.allowed_of(master)) {
-      throw InputError(fmt::format("the pool has another master key than {}. Use the folder that has it",
-                                   (options.keys / ops::kMasterKeyFile).string()));
-    }
-    record.names_master() ? record.follow(master) : record.enter(master);
+void require_allowed(const Options& options, const ops::KeyRecord& record, const ops::KeyFile& master) {
+  if (record.allowed_of(master)) return;
+  throw InputError(
+      fmt::format("the pool has another master key than {}. Use the folder that has it, or "
+                  "give the pool this one with `ranpool keys enter`",
+                  (options.keys / ops::kMasterKeyFile).string()));
+}
+
+/// Empty while the store is away.
+ops::KeyRecord stored_record(const Options& options, const Pool& pool) {
+  ops::KeyRecord record(pool.settings.epoch);
+  try {
+    record.merge(membership::open_withdrawal_stores(options.folder).back()->read({}).text.value_or(""));
+  } catch (const std::runtime_error&) {
+    // A theft is no time to wait for it.
+  }
+  return record;
+}
+
+/// Lets `step` change the record, if that allows the keys as they were `before` it. Returns whether the
+/// folder or etcd has taken it.
+bool record_step(const Options& options, const Pool& pool, const ops::KeyFile& before, const char* remedy,
+                 const std::function<void(ops::KeyRecord&, bool is_for_store)>& step) {
+  const Failures failures = change_record(options, pool, [&](ops::KeyRecord& record, bool is_for_store) {
+    require_allowed(options, record, before);
+    record.propose(before);
+    record.list_sites(before, pool.settings.sites);
+    step(record, is_for_store);
   });
-  for (const auto& [is_store, why] : failures) fmt::print("This is not recorded in {}. {}.\n", why, remedy);
-  return failures.size() < membership::open_withdrawal_stores(options.folder).size();
+  for (const auto& why : {failures.of_copy, failures.of_store}) {
+    if (why) fmt::print("This is not recorded in {}. {}.\n", *why, remedy);
+  }
+  return failures.is_recorded;
+}
+
+/// The file names the entries that it follows, so that nodes can carry the step while the store is away.
+bool record_retirement(const Options& options, const Pool& pool, const ops::KeyFile& before,
+                       ops::KeyFile& master) {
+  const ops::KeyFile retired = master;
+  std::string entered;
+  std::ifstream(options.keys / kEntryFile) >> entered;
+  return record_step(options, pool, before, "Run this step again when that is mended",
+                     [&](ops::KeyRecord& record, bool is_for_store) {
+                       // A repeat decides nothing, and its folder may be an old copy.
+                       if (retired == before) return;
+                       if (ops::is_name_of_key(entered)) master.note_earlier(entered);
+                       master.note_earlier(record.entry());
+                       record.follow(master);
+                       if (is_for_store) record.enter(master);
+                       master.note_earlier(record.entry());
+                       record.list_sites(master, pool.settings.sites);
+                     });
 }
 
 bool asks_a_holder_of_master(const Options& options, const Pool& pool) {
@@ -118,6 +189,7 @@ void rotate(const Options& options, KeyStep step) {
   change(options, [&](ops::KeyFile& master) {
     const ops::KeyFile before = master;
     ops::take_step(master, step, pool.settings.epoch);
+    if (step != KeyStep::kRetire) require_allowed(options, stored_record(options, pool), before);
     if (step == KeyStep::kStage) return;
     if (master != before && !has_reached_all(options, pool, before)) {
       throw InputError(
@@ -126,8 +198,7 @@ void rotate(const Options& options, KeyStep step) {
                       before.version));
     }
     // All that were asked send with the new key, so none has to wait for its file. A stopped pool could not.
-    if (step == KeyStep::kRetire &&
-        !record_step(options, pool, master, "Run this step again when that is mended") && master != before &&
+    if (step == KeyStep::kRetire && !record_retirement(options, pool, before, master) && master != before &&
         !asks_a_holder_of_master(options, pool))
       throw InputError(
           "nothing has recorded the old key, so a start with an old `master` would let it back in");
@@ -147,6 +218,15 @@ void warn_of_master_beside(NodeId site, const live::AddressBook& book) {
   }
 }
 
+/// The clock puts it above a count that neither the folder of keys nor the record has any more. If the clock
+/// is wrong too, the nodes that know that count refuse both keys.
+int count_after(int known) {
+  constexpr std::int64_t kStartOf2026 = 1'767'225'600;
+  constexpr std::int64_t kMostByClock = 900'000'000;
+  const std::int64_t seconds = live::wall_now() / live::kWallSecond - kStartOf2026;
+  return std::max(known + 1, static_cast<int>(std::clamp<std::int64_t>(seconds, 0, kMostByClock)));
+}
+
 void revoke(const Options& options) {
   const Pool pool(options.folder, Pool::Store::kMayBeAway);
   const std::set<NodeId> sites = nodes_named(options.sites, pool);
@@ -156,9 +236,17 @@ void revoke(const Options& options) {
         throw InputError(fmt::format("{} has the key of site-{}: revoke that", site.name(), site.index()));
       if (site.kind() != NodeKind::kSite)
         throw InputError(site.name() + " has the master key: rotate that, from `ranpool keys stage` on");
-      ++master.revoked[site.index()];
     }
-    record_step(options, pool, master, "The nodes record it once they have the new `master`");
+    const ops::KeyFile before = master;
+    record_step(options, pool, before, "The nodes record it once they have the new `master`",
+                [&](ops::KeyRecord& record, bool is_for_store) {
+                  std::map<int, int> known = record.allowed_of(before).value_or(before).revoked;
+                  for (const NodeId site : sites) {
+                    const int times = master.revoked[site.index()] = count_after(known[site.index()]);
+                    if (is_for_store) record.enter_revocation(site.index(), times);
+                  }
+                  record.follow(master);
+                });
   });
   if (pool.settings.dus) return;
   for (const NodeId site : sites) warn_of_master_beside(site, pool.book);
@@ -176,12 +264,23 @@ void enter(const Options& options) {
                     "change the key while the pool runs, begin with `ranpool keys stage`",
                     node.name(), lack.why));
   }
-  const auto failures = change_record(options, pool, [&](ops::KeyRecord& record) {
+  std::string entry;
+  const Failures failures = change_record(options, pool, [&](ops::KeyRecord& record, bool is_for_store) {
+    if (!is_for_store) return;
     record.enter(master);
-    if (!record.allowed_of(master)) throw InputError(file.string() + ": the pool has retired that key");
+    if (!record.allowed_of(master))
+      throw InputError(file.string() +
+                       ": the pool has retired that key. Make new keys with `ranpool keygen`");
+    record.list_sites(master, pool.settings.sites);
+    entry = record.entry();
   });
-  if (const auto store = failures.find(true); store != failures.end())
-    throw InputError(fmt::format("cannot use {}. Run this again when that is mended", store->second));
+  if (failures.of_store)
+    throw InputError(fmt::format("cannot use {}. Run this again when that is mended", *failures.of_store));
+  try {
+    live::replace_file(options.keys / kEntryFile, entry + '\n');
+  } catch (const std::system_error&) {
+    // The store and the pool's folder have it too.
+  }
   fmt::print("The pool now has the master key in {}, and refuses any other. Copy each file to its hosts.\n",
              options.keys.string());
 }

@@ -95,7 +95,7 @@ Attendant::Attendant(const Process& process)
   watching_.emplace([this](bool /*last*/) { keep_watch(); });
   saving_.emplace([this](bool last) { look_after(last); });
   publish_keys();
-  if (WithdrawalKeeper::is_for(process.nodes.front(), process.deployment.settings))
+  if (process.nodes.front().kind() != NodeKind::kSwitch)
     withdrawals_.emplace(process.options.folder, process.keys, process.news,
                          [this] { key_log_.note(process_.keys.reports(), timebase_.now()); });
   reading_keys_.emplace([this](bool last) {

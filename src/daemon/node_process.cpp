@@ -163,8 +163,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().news = &news_;
     all.back().carriers = memory_.carrier_counters(node);
     all.back().clock = &memory_.control(node).clock;
-    if (!options_.supervised && WithdrawalKeeper::is_for(node, deployment_.settings))
-      all.back().revocations = &keys_;
+    if (keys_.has_master()) all.back().revocations = &keys_;
     all.back().last_lead = LeadKeeper(options_.folder, nodes_.front(), book_.epoch).read();
     if (options_.supervised) all.back().played_steps = &memory_.control(node).clock_offset;
   }

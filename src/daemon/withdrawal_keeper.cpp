@@ -1,5 +1,7 @@
 #include "daemon/withdrawal_keeper.h"
 
+#include <fmt/core.h>
+
 #include "history/syncer.h"
 
 namespace ranpool::daemon {
@@ -7,6 +9,7 @@ namespace {
 
 using membership::MapStore;
 using membership::Millis;
+using From = ops::KeyRecord::From;
 
 constexpr Millis kPatienceAtStart(250);
 constexpr Millis kBetweenLooks(1000);
@@ -38,26 +41,29 @@ WithdrawalKeeper::WithdrawalKeeper(const std::filesystem::path& folder, ops::Key
         [this, &store, promise = std::move(first_try)](const std::stop_token& stop) mutable {
           keep(*store, std::move(promise), stop);
         });
-    tried.wait_until(end);
+    // A site has cells to put back on the air.
+    if (keys_.has_master() || store == stores_.front()) tried.wait_until(end);
   }
-  if (!keys_.are_known)
+  if (keys_.has_master() && !keys_.are_known)
     news_.post({false, "it serves no site until the map's store or a peer has said which keys are revoked"});
 }
 
 bool WithdrawalKeeper::learn(MapStore& store, MapStore::Stored& stored, const std::stop_token& stop) try {
   stored = store.read(stop);
-  const bool is_old = keys_.learn(stored.text.value_or(""));
+  const bool is_old = keys_.learn(stored.text.value_or(""), is_the_maps(store) ? From::kStore : From::kCopy);
   on_read_();
   if (!has_told_.exchange(is_old) && is_old) {
     // While it runs, the newest file is most likely on its way.
     news_.post(
         {!keys_.are_known,
-         "its key file is old, and it refuses the keys in it that the pool has since revoked or retired. "
-         "Copy the newest `master` to this host. If the pool is to have this one as a wholly new key, run "
-         "`ranpool keys enter`"});
+         fmt::format(
+             "its key file is old, and it refuses the keys in it that the pool has since revoked or retired. "
+             "Copy the newest {} to this host. If the pool is to have this one as a wholly new key, run "
+             "`ranpool keys enter`",
+             keys_.has_master() ? "`master`" : "file")});
   }
   // Beside etcd, the folder has only what this host has seen.
-  if (&store == stores_.back().get()) keys_.are_known = true;
+  if (is_the_maps(store)) keys_.are_known = true;
   return true;
 } catch (const std::exception&) {
   // The node tells of a store or a disk that fails in other ways.
@@ -70,8 +76,9 @@ void WithdrawalKeeper::keep(MapStore& store, std::promise<void> first_try, const
   bool has_read = learn(store, stored, stop);
   first_try.set_value();
   while (!stop.stop_requested()) {
-    if (has_read) add_to(store, stored, keys_.record(&store == stores_.back().get()), stop);
-    membership::pause_for(keys_.are_known ? kBetweenLooks : kBetweenFirstTries, stop);
+    if (has_read && (keys_.has_master() || !is_the_maps(store)))
+      add_to(store, stored, keys_.record(is_the_maps(store)), stop);
+    membership::pause_for(keys_.are_known || !keys_.has_master() ? kBetweenLooks : kBetweenFirstTries, stop);
     has_read = !stop.stop_requested() && learn(store, stored, stop);
   }
 }

@@ -8,14 +8,10 @@
 
 namespace ranpool::daemon {
 
-/// Keeps a server's or an upper node's ops::KeyRecord in its folder and in the map's store, and gives it
-/// what those have when it starts. So a start with an old key file lets no revoked or retired key back in.
+/// Gives a node the ops::KeyRecord of its folder and of the map's store, and keeps both up to date. So an old
+/// key file lets no revoked or retired key back in. Only a node that has the master writes to the store.
 class WithdrawalKeeper {
  public:
-  static bool is_for(NodeId node, const protocol::Settings& settings) {
-    return node.kind() != NodeKind::kSwitch && settings.has_master(node);
-  }
-
   /// It waits for the stores, but only briefly, since a peer can tell the node too. `keys` and `news` outlive
   /// it. `on_read` is called from other threads, as soon as `keys` has what a store has said.
   WithdrawalKeeper(const std::filesystem::path& folder, ops::KeyWatch& keys, live::News& news,
@@ -23,6 +19,7 @@ class WithdrawalKeeper {
 
  private:
   void keep(membership::MapStore& store, std::promise<void> first_try, const std::stop_token& stop);
+  bool is_the_maps(const membership::MapStore& store) const { return &store == stores_.back().get(); }
   /// Returns whether the store has answered.
   bool learn(membership::MapStore& store, membership::MapStore::Stored& stored, const std::stop_token& stop);
 

@@ -4,7 +4,7 @@ namespace ranpool::node {
 
 HeldKeys::HeldKeys(const Keyring& used) : shared_(std::make_shared<Shared>()) { replace(used); }
 
-void HeldKeys::replace(const Keyring& used, const Keyring& also_accepted) {
+void HeldKeys::replace(const Keyring& used, const Keyring& also_accepted, const std::set<int>& void_sites) {
   const auto kept = [this](const Key& key) { return &*shared_->keys.insert(key).first; };
   Table table;
   if (used.pool) table.pool = {kept(*used.pool), also_accepted.pool ? kept(*also_accepted.pool) : nullptr};
@@ -19,7 +19,8 @@ void HeldKeys::replace(const Keyring& used, const Keyring& also_accepted) {
     const auto other = also_accepted.sites.find(site);
     const Pair was = shared_->tables.empty() ? Pair{} : of_site(site);
     Pair& now = table.sites[site];
-    now = {kept(key), other != also_accepted.sites.end() ? kept(other->second) : nullptr, was.keying};
+    now = {kept(key), other != also_accepted.sites.end() ? kept(other->second) : nullptr, was.keying,
+           void_sites.contains(site)};
     const bool overlaps =
         now.used == was.used || now.used == was.also_accepted || now.also_accepted == was.used;
     if (was.used != nullptr && !overlaps) ++now.keying;

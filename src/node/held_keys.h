@@ -21,11 +21,13 @@ class HeldKeys {
     /// Rises when a site's keys are replaced outright, as by a revocation. What was said under the earlier
     /// ones then binds nobody.
     std::uint16_t keying = 0;
+    /// Nothing is accepted. What is still sent with the key lets the pool show where it is.
+    bool is_void = false;
   };
 
   HeldKeys(const Keyring& used = {});  // NOLINT(google-explicit-constructor): most keys never change
 
-  void replace(const Keyring& used, const Keyring& also_accepted = {});
+  void replace(const Keyring& used, const Keyring& also_accepted = {}, const std::set<int>& void_sites = {});
 
   Pair of_pool() const { return table().pool; }
   Pair of_site(std::size_t site) const {

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <iomanip>
 
@@ -19,9 +20,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kLongestWord = 64;
-constexpr std::size_t kDigitsOfAName = 16;
 // Far more steps than anyone takes, and far from an overflow.
 constexpr int kMostSteps = 1'000'000'000;
+// A rotation adds two. A record that has missed more rotations takes a `ranpool keys enter`.
+constexpr std::size_t kMostEarlier = 128;
 
 std::string lines_before_version(const KeyFile& file) {
   std::string text = fmt::format("key {}\n", node::to_hex(file.key));
@@ -106,6 +108,12 @@ void KeyFile::write(const fs::path& file) const {
   live::checked(::write(out.number(), text.data(), text.size()) == std::ssize(text) ? 0 : -1, what);
   live::checked(fsync(out.number()), what);
   fs::rename(draft, file);
+}
+
+void KeyFile::note_earlier(const std::string& name) {
+  if (name.empty() || std::ranges::count(earlier, name) > 0) return;
+  earlier.push_back(name);
+  if (earlier.size() > kMostEarlier) earlier.erase(earlier.begin());
 }
 
 KeyFile KeyFile::of_site(int site) const {

@@ -7,7 +7,9 @@
 
 namespace ranpool::ops {
 
-/// Stands for a master key in one pool's KeyRecord, and is no secret.
+inline constexpr std::size_t kDigitsOfAName = 16;
+
+/// Stands for a key in one pool's KeyRecord, and is no secret.
 std::string name_of_key(const node::Key& key, std::int64_t epoch);
 bool is_name_of_key(std::string_view word);
 
@@ -20,7 +22,8 @@ struct KeyFile {
   std::optional<node::Key> previous = {};
   /// In the master's: how often each site's key has been revoked.
   std::map<int, int> revoked = {};
-  /// In the master's: the names of the last keys that it has retired, the oldest first.
+  /// In the master's: the names of the last keys that it has retired, and of the entries of the KeyRecord
+  /// that stood when it did. The oldest come first.
   std::vector<std::string> earlier = {};
   /// Of the folder, when this file last changed.
   std::int64_t version = 0;
@@ -30,6 +33,9 @@ struct KeyFile {
   /// A reader or a power cut finds the old file or the new. It keeps the old one's owner and mode, and is
   /// otherwise private. Throws std::system_error.
   void write(const std::filesystem::path& file) const;
+
+  /// Adds a name to `earlier`, unless it is there or is empty.
+  void note_earlier(const std::string& name);
 
   /// The file that this master gives a site.
   KeyFile of_site(int site) const;

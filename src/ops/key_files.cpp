@@ -15,8 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A record that has missed more rotations than that takes a `ranpool keys enter`.
-constexpr std::size_t kMostEarlier = 64;
 constexpr const char* kOfAnotherMaster = " was made from a master key that is not in this folder";
 
 // On a file, since a folder's lock holds on one host only. The file goes with the lock, so that it stays
@@ -103,8 +101,7 @@ void take_step(KeyFile& master, KeyStep step, std::int64_t epoch) {
       return;
     case KeyStep::kRetire:
       if (master.next) throw InputError("the old key is still in use: run `ranpool keys switch` first");
-      if (master.previous) master.earlier.push_back(name_of_key(*master.previous, epoch));
-      if (master.earlier.size() > kMostEarlier) master.earlier.erase(master.earlier.begin());
+      if (master.previous) master.note_earlier(name_of_key(*master.previous, epoch));
       master.previous.reset();
       return;
   }

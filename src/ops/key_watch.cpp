@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "history/syncer.h"
 #include "live/system.h"
@@ -19,6 +21,14 @@ void try_to_sync(const std::filesystem::path& path) {
   if (file.number() >= 0) history::Syncer::sync(file.number(), fsync);
 }
 
+// As one from a backup of the keys may, with a lower version.
+bool revokes_more(const KeyFile& file, const KeyFile& than) {
+  return file.keys() == than.keys() && file.key == than.key &&
+         std::ranges::any_of(file.revoked, [&](const auto& one) {
+           return !than.revoked.contains(one.first) || than.revoked.at(one.first) < one.second;
+         });
+}
+
 }  // namespace
 
 KeyWatch::KeyWatch(Options options) : options_(std::move(options)) {
@@ -27,8 +37,23 @@ KeyWatch::KeyWatch(Options options) : options_(std::move(options)) {
         options_.has_dus && node.kind() == NodeKind::kUpper ? NodeId::site(node.index()) : node;
     sources_.push_back({node, owner, read(owner)});
   }
-  for (const Source& source : sources_) record_.follow(source.taken);
+  if (has_master()) record_.follow(sources_.front().taken);
   hold();
+}
+
+bool KeyWatch::has_master() const {
+  return !sources_.empty() && sources_.front().owner.kind() != NodeKind::kSite;
+}
+
+std::optional<KeyFile> KeyWatch::allowed_of(const KeyFile& file) const {
+  return has_master() ? record_.allowed_of(file) : record_.allowed_of_site(file);
+}
+
+std::vector<std::optional<KeyFile>> KeyWatch::allowed() const {
+  std::vector<std::optional<KeyFile>> all;
+  all.reserve(sources_.size());
+  for (const Source& source : sources_) all.push_back(allowed_of(source.taken));
+  return all;
 }
 
 KeyFile KeyWatch::read(NodeId node) const {
@@ -46,20 +71,26 @@ void KeyWatch::cover(int site_count) {
 std::string KeyWatch::record(bool is_for_store) const {
   const std::scoped_lock lock(mutex_);
   KeyRecord record = record_;
-  if (is_for_store && !record.names_master()) record.enter(sources_.front().taken);
+  if (is_for_store && !record.names_master()) record.propose(sources_.front().taken);
   return record.text();
 }
 
-bool KeyWatch::learn(const std::string& text) {
+bool KeyWatch::learn(const std::string& text, KeyRecord::From from) {
   std::unique_lock lock(mutex_);
-  const KeyFile master = sources_.front().taken;
-  const std::optional<KeyFile> before = record_.allowed_of(master);
-  record_.merge(text);
-  record_.follow(master);
-  const std::optional<KeyFile> after = record_.allowed_of(master);
+  const std::vector<std::optional<KeyFile>> before = allowed();
+  record_.merge(text, from);
+  if (has_master()) record_.follow(sources_.front().taken);
+  const std::vector<std::optional<KeyFile>> after = allowed();
+  if (has_master() && record_.names_master()) {
+    const std::pair listed(after.front(), options_.site_count);
+    if (std::exchange(listed_, listed) != listed)
+      record_.list_sites(sources_.front().taken, options_.site_count);
+  }
+  const bool is_old = !std::ranges::equal(after, sources_, {}, {},
+                                          [](const Source& source) { return std::optional(source.taken); });
   lock.unlock();
   if (after != before) hold();
-  return after != master;
+  return is_old;
 }
 
 KeyWatch::BySite KeyWatch::revoked() const {
@@ -72,7 +103,7 @@ bool KeyWatch::revoke(const BySite& sites) {
   master.revoked = sites;
   KeyRecord told(options_.epoch);
   told.follow(master);
-  return learn(told.text());
+  return learn(told.text(), KeyRecord::From::kCopy);
 }
 
 void KeyWatch::hold() {
@@ -80,22 +111,24 @@ void KeyWatch::hold() {
   node::Keyring used;
   used.has_dus = options_.has_dus;
   node::Keyring also_accepted;
+  std::set<int> void_sites;
   const auto add_site = [&](int site, const KeyFile& file) {
     used.sites[site] = file.key;
     if (const auto other = file.also_accepted()) also_accepted.sites[site] = *other;
   };
   for (const Source& source : sources_) {
-    if (source.owner.kind() == NodeKind::kSite) {
-      add_site(source.owner.index(), source.taken);
+    const std::optional<KeyFile> file = allowed_of(source.taken);
+    if (!has_master()) {
+      add_site(source.owner.index(), file.value_or(source.taken));
+      if (!file) void_sites.insert(source.owner.index());
       continue;
     }
-    const std::optional<KeyFile> master = record_.allowed_of(source.taken);
-    if (!master) continue;
-    used.pool = node::derive_pool_key(master->key);
-    if (const auto other = master->also_accepted()) also_accepted.pool = node::derive_pool_key(*other);
-    for (int site = 0; site < options_.site_count; ++site) add_site(site, master->of_site(site));
+    if (!file) continue;
+    used.pool = node::derive_pool_key(file->key);
+    if (const auto other = file->also_accepted()) also_accepted.pool = node::derive_pool_key(*other);
+    for (int site = 0; site < options_.site_count; ++site) add_site(site, file->of_site(site));
   }
-  held_.replace(used.bound_to(options_.epoch), also_accepted.bound_to(options_.epoch));
+  held_.replace(used.bound_to(options_.epoch), also_accepted.bound_to(options_.epoch), void_sites);
 }
 
 bool KeyWatch::take_if_newer(Source& source) {
@@ -105,17 +138,15 @@ bool KeyWatch::take_if_newer(Source& source) {
   KeyFile found = read(source.owner);
   if (found == source.taken) return false;
   const std::scoped_lock lock(mutex_);
-  const auto is_foreign = [&](const KeyFile& keys) {
-    return source.owner.kind() != NodeKind::kSite && !record_.allowed_of(keys);
-  };
+  const auto is_foreign = [&](const KeyFile& keys) { return !allowed_of(keys); };
   // Another bare key is for the next start of the whole pool. The same version mends a copy of the wrong
   // file.
-  if (!source.is_unproven && !is_foreign(source.taken) &&
+  if (!source.is_unproven && !is_foreign(source.taken) && !revokes_more(found, source.taken) &&
       (found.version == 0 || found.version < source.taken.version)) {
     throw InputError(fmt::format("{}: its version, {}, is no later", file.string(), found.version));
   }
   if (is_foreign(found)) throw InputError(file.string() + ": the map's store names another master key");
-  record_.follow(found);
+  if (has_master()) record_.follow(found);
   source.taken = std::move(found);
   source.heard.reset();
   return true;
@@ -162,10 +193,9 @@ std::vector<KeyReport> KeyWatch::reports() const {
   all.reserve(sources_.size());
   const std::scoped_lock lock(mutex_);
   for (const Source& source : sources_) {
-    const std::optional<KeyFile> allowed =
-        source.owner.kind() == NodeKind::kSite ? source.taken : record_.allowed_of(source.taken);
-    all.push_back({source.node, source.taken, allowed != source.taken || !source.refusal.empty(),
-                   source.owner != source.node, allowed.value_or(source.taken).revoked});
+    const std::optional<KeyFile> file = allowed_of(source.taken);
+    all.push_back({source.node, source.taken, file != source.taken || !source.refusal.empty(),
+                   source.owner != source.node, file.value_or(source.taken).revoked});
   }
   return all;
 }

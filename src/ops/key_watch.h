@@ -39,12 +39,15 @@ class KeyWatch final : public node::Revocations {
   /// The pool now has so many sites. Another thread than that of `look` may say so, and waits for no disk.
   void cover(int site_count);
 
-  // For a node that has the master, from any thread. The texts are those of KeyRecord.
-  /// With `is_for_store`, a record that names no master yet names this node's. The node learns that only from
-  /// the store, where another start may come first.
+  bool has_master() const;
+
+  // From any thread. The texts are those of KeyRecord.
+  /// With `is_for_store`, which takes the master, a record that names none yet names this node's. The node
+  /// learns that only from the store, where another start may come first.
   std::string record(bool is_for_store = false) const;
   /// Stops using the keys that this does not allow, whatever its file says. Returns whether the file has any.
-  bool learn(const std::string& text);
+  bool learn(const std::string& text, KeyRecord::From from = KeyRecord::From::kStore);
+  // For a node that has the master.
   BySite revoked() const override;
   bool revoke(const BySite& sites) override;
 
@@ -59,6 +62,9 @@ class KeyWatch final : public node::Revocations {
   };
 
   KeyFile read(NodeId node) const;
+  std::optional<KeyFile> allowed_of(const KeyFile& file) const;
+  /// Of each source.
+  std::vector<std::optional<KeyFile>> allowed() const;
   bool take_if_newer(Source& source);
   void hold();
 
@@ -67,6 +73,7 @@ class KeyWatch final : public node::Revocations {
   Options options_;
   std::vector<Source> sources_;
   KeyRecord record_{options_.epoch};
+  std::pair<std::optional<KeyFile>, int> listed_;  ///< what the record's sites were last listed from
   node::HeldKeys held_;
 };
 
