@@ -10,9 +10,9 @@
 
 **Fix.** `protocol/site_room.h` works out the room behind an entry at the least MTU, and every page for or from a site takes its size from there, or is checked against it when it is compiled. The lives go in pages. A `Roll` says how many, and the site takes it only once it has them all. That also closes a gap that was found by reading: just below the size that crashed, the two were in different datagrams, so a site could take a roll whose lives had been lost.
 
-The other entries with a length were read, and fit. Those between nodes of the office may be long datagrams.
+A DU's `Petition` names the servers that are unheard, and so reached 2,333 bytes with 2,000 servers, where a server dropped any over 2,048. That limit is now 4,096. The other entries with a length were read, and fit. Those between nodes of the office may be long datagrams.
 
-**Tests.** `cases.sim-limit-many-servers-least-mtu` and `cases.sim-limit-many-places-least-mtu`, which crash 0.8.0. `protocol.MessageSizes.*` builds each message that grows at its largest. `ru.Runs.ARollCountsOnlyWithAllOfItsLives`.
+**Tests.** `cases.sim-limit-many-servers-least-mtu` and `cases.sim-limit-many-places-least-mtu`, which crash 0.8.0. `protocol.MessageSizes.*` builds each message that grows at its largest, and `membership.Petition.TheLargestIsOneThatAServerPassesOn` the last. `ru.Runs.ARollCountsOnlyWithAllOfItsLives`.
 
 **Cost.** Both messages have one more byte. A roll of 2,000 servers takes 8 datagrams.
 

@@ -8,7 +8,7 @@ namespace ranpool::protocol {
 /// answered only by the store. It may come from a start that has no turn yet, so it is no sign of life.
 struct Petition {
   static constexpr std::uint8_t kType = 222;
-  static constexpr std::size_t kMostBytes = 2048;
+  static constexpr std::size_t kMostBytes = 4096;
   std::uint16_t length = 0;
   constexpr auto fields() { return std::tie(length); }
 };

@@ -343,8 +343,10 @@ TEST(Spool, ConfirmedBlocksThatAStartFindsLeaveRoomInTheHeldMemory) {
 }
 
 TEST(Spool, AStartFindsNoBlockThatWasConfirmedLongAgo) {
-  for (const Seq count : {1, 12}) {
+  for (const Seq count : {1, 100}) {
     Holder holder({.sync = micros(50)}, 1, protocol::AckAfter::kDisk);
+    holder.settings.spool.bytes = 64 * kLimit;
+    holder.restart();
     pass_blocks(holder, count, 100, [](Seq /*seq*/) { return false; });
     holder.run(millis(11'000));
     holder.restart();
