@@ -5,7 +5,7 @@ endif()
 
 # Every case with a rule taken away, and the sizes that take a few seconds. check-model has the rest.
 set(quick_sizes "splice-(crashes|chain|long-chain|rollback|clones|import) |alarm-(quiet|restores|waits-quiet) ")
-string(APPEND quick_sizes "|storage-(three-holders|two-uppers|forgetting|phones) |takeover |hosts ")
+string(APPEND quick_sizes "|storage-(three-holders|two-uppers|forgetting|phones) |inquiry |takeover |hosts ")
 file(STRINGS check-model cases REGEX "^(NO_|WANT_|LEDGER_|${quick_sizes})")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS check-model)
 foreach(case IN LISTS cases)

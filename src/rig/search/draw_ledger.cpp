@@ -11,6 +11,7 @@ using Then = Event::Then;
 
 constexpr std::uint64_t kMovesLabel = 0x6D6F7665;
 constexpr std::uint64_t kOperatorLabel = 0x6F706572;
+constexpr std::uint64_t kReturnsLabel = 0x72657475;
 
 /// Tells stories, one after another or on top of each other, in which a node runs twice or goes back in time.
 class LedgerDraw : StoryDraw {
@@ -33,11 +34,29 @@ class LedgerDraw : StoryDraw {
       if (dice_.chance(0.3)) disturb(began);
       at_ = dice_.chance(0.4) ? between(began, at_) : at_ + dice_.span(millis(1), millis(40));
     }
-    for (const Event& event : events_)
-      scenario_.duration = std::max(scenario_.duration, event.start + millis(1));
+    lengthen();
+  }
+
+  /// In these no storage goes back, so no ledger may be said to have.
+  void draw_returns() {
+    at_ = between(millis(10), millis(25));
+    site_ = NodeId::site(dice_.below(settings_.sites));
+    upper_ = NodeId::upper(settings_.upper_of_site(site_.index()));
+    if (settings_.uppers > 1) take_a_site_back();
+    for (int left = settings_.uppers > 1 ? 1 : dice_.pick({2, 3, 4}); left > 0; --left) {
+      const Nanos began = at_;
+      return_to_idle_users();
+      if (dice_.chance(0.2)) disturb(began);
+    }
+    strike(upper_, at_, downtime());
+    lengthen();
   }
 
  private:
+  void lengthen() {
+    for (const Event& event : events_)
+      scenario_.duration = std::max(scenario_.duration, event.start + millis(1));
+  }
   /// Often longer than the upper node waits for a silent server.
   Nanos outage() { return dice_.chance(0.5) ? downtime() : between(millis(100), millis(160)); }
   std::vector<NodeId> some_servers(double share) {
@@ -221,6 +240,37 @@ class LedgerDraw : StoryDraw {
     if (dice_.chance(0.6)) strike_the_office(at_);
     at_ += downtime();
   }
+  /// The site gets a new run, and its users' first blocks get no ACK. Few have sent any more by its next.
+  void return_to_idle_users() {
+    if (dice_.chance(0.7)) {
+      at_ = add(Action::kKill, site_, at_, moment()).end;
+    } else {
+      change(Event::Change::kDrain, at_);
+      change(Event::Change::kAdd, at_ += between(millis(15), millis(40)));
+    }
+    at_ += between(millis(2), millis(6));
+    const Nanos length = between(millis(15), millis(40));
+    cut(some_servers(1), {upper_}, at_, length);
+    Event& lossy = add(Action::kImpair, {}, at_, length);
+    lossy.links = Event::Links::kFronthaul;
+    lossy.loss = dice_.pick({0.2, 0.35});
+    at_ += length + between(millis(5), millis(20));
+    strike(site_, at_, moment());
+    at_ += between(millis(10), millis(40));
+  }
+  /// Another upper node dies just as it takes the site, and a server misses that the site has come back.
+  void take_a_site_back() {
+    const NodeId other = NodeId::upper((upper_.index() + 1) % settings_.uppers);
+    // One that has just started takes no site over.
+    const Nanos began = at_ += millis(510);
+    change(Event::Change::kMove, at_).node = other;
+    at_ += between(millis(3), millis(20));
+    // It dies once the store names it, and before its signature is synced.
+    add(Action::kFullDisk, other, began, at_ - began + millis(1));
+    strike(other, at_, between(millis(60), millis(120)));
+    cut({server()}, {}, began, between(millis(60), millis(160)));
+    at_ += between(millis(150), millis(250));
+  }
   void drain_site() {
     const Nanos start = at_;
     const bool force = dice_.chance(0.3);
@@ -231,6 +281,15 @@ class LedgerDraw : StoryDraw {
     if (dice_.chance(0.3)) restore(dice_.pick({site_, upper_}));
   }
 };
+
+/// Many then leave before they have had an ACK.
+void leave_users_idle(Scenario& scenario, Dice& dice) {
+  scenario.settings.prbs = 51;
+  scenario.settings.users_per_carrier = 12;
+  scenario.traffic.uplink_load = dice.pick({0.01, 0.02});
+  scenario.traffic.user_stay = 0;
+  scenario.harq_max_transmissions = 1;
+}
 
 }  // namespace
 
@@ -261,8 +320,13 @@ Scenario draw_ledger(std::uint64_t seed, Dice& dice) {
   if (dice.chance(0.3)) scenario.traffic.user_stay = dice.span(millis(5), millis(100));
   // By the seed, so that the other schedules are drawn as they always were.
   if (mix(seed, kMovesLabel) % 3 == 0) s.sites = s.uppers = dice.pick({2, 2, 3});
-  LedgerDraw(scenario, dice).draw(mix(seed, kOperatorLabel) % 4 == 0);
-  if (s.uppers > 1) draw_moves(scenario, dice);
+  if (mix(seed, kReturnsLabel) % 8 == 0) {
+    if (s.uppers == 1) leave_users_idle(scenario, dice);
+    LedgerDraw(scenario, dice).draw_returns();
+  } else {
+    LedgerDraw(scenario, dice).draw(mix(seed, kOperatorLabel) % 4 == 0);
+    if (s.uppers > 1) draw_moves(scenario, dice);
+  }
   std::ranges::stable_sort(scenario.events, {}, &Event::start);
   return scenario;
 }

@@ -108,6 +108,9 @@ class Phones final : public fapi::Site, public Devices {
       block->transmission = (block->transmission + 1) % phy::kMaxTransmissions;
     // On average after that many, and also when the pool holds a copy whose ACK was lost.
     const int most = scenario_.harq_max_transmissions;
+    // A MAC with no patience for a block has none for a user that has never got through.
+    if (most == 1 && count_of(pdu.seq) == 0 && status != fapi::TbCrcStatus::kRefused && ues_->release(pdu.ue))
+      return blocks_of(pdu.ue).clear();
     if (most > 0 && status != fapi::TbCrcStatus::kRefused && chance(1.0 / most) &&
         ues_->give_up(pdu.ue, pdu.seq))
       drop(pdu);

@@ -35,6 +35,7 @@ class Judge {
     const std::optional<Breach> left_over = await([&] { return either(find_lost(), find_held()); });
     const std::optional<Breach> unsafe = either(find_lost(), await([&] { return find_silence(); }));
     judge_flags();
+    judge_ledgers();
 
     Verdict verdict = count();
     verdict.breach = record_.breaches.empty() ? unsafe : record_.breaches.front();
@@ -157,6 +158,19 @@ class Judge {
     for (const Name& block : record_.late) {
       if (all_answered && record_.acked.contains(block))
         record_.breach("handed over a block late though every server answered", block);
+    }
+  }
+
+  /// Only storage that was restored, replaced or adopted may be said to have gone back.
+  void judge_ledgers() {
+    const auto may_cause_it = [](const Event& event) {
+      return (forks(event.action) && event.node.kind() == NodeKind::kUpper) ||
+             (event.is_of_the_turns() && event.change == Event::Change::kAdopt);
+    };
+    if (std::ranges::any_of(scenario_.events, may_cause_it)) return;
+    for (const Host& host : estate_.hosts()) {
+      if (host.counter(Counter::ledgers_behind) > 0 || estate_.adoptions() > 0)
+        return record_.breaches.push_back({"said that a sound ledger had gone back", ""});
     }
   }
 
