@@ -14,7 +14,7 @@ A copy is freed only once the ledger lists it, so a ledger that lacks a freed on
 | --- | --- |
 | All servers outside one failure domain answer from the boot that the roll has. They name what the ledger's last writer had them free | Each copy had holders in two domains. `Witnesses` decides this, as it does for the census and the alarm |
 | The site answers from the memory of every unsettled run. It names how far it has freed each place's samples | Each block had a third copy there |
-| The ledger has no unsettled run, and the servers that answer know nothing against it | No new run serves before its turn, so the store would refuse an older ledger |
+| The ledger has no unsettled run, and the servers that answer know nothing against it | No new run serves before its turn, so the store would refuse an older ledger. [A restore ends this proof](bugs/L8101-backup-of-a-stopped-pool.md) |
 
 The site is asked only if the servers have given no proof in 4 ms. So a usual start costs what it did, and a faulty site cannot refuse it.
 

@@ -32,6 +32,6 @@ The phones differ, since B's have had ACKs. But a standard block carries no numb
 
 **What was built.** The pool says what is true in both. A site tells its upper node of each 100 ms that it has skipped. If it has done so, or has restarted with its memory, and servers of two failure domains cannot vouch for that span, the upper node logs that and raises the ticket `RanpoolSiteVouchesAlone`. Nothing waits, and no `accept` is needed.
 
-The upper node judges within 250 ms, by the roll that it had, and keeps that in memory. If it crashes in that time, after the site has closed a new roll, the ticket is lost.
+The upper node judges within 250 ms, by the roll that it had. That [outlasts its crash](L8107-ticket-is-lost-in-a-crash.md). A shorter skip [raises no ticket](L8108-short-pause-raises-no-ticket.md).
 
 **Test.** `tests/faults/test_own_word.py` plays B with a crash, and A with a crash and with a pause. Each demands the ticket, and the two of A also demand no page and no loss. A fourth demands no ticket beside sound servers. They replace two marked tests, which demanded a page: one in B, and one in A.

@@ -27,4 +27,6 @@ Two other signs were rejected, by reading. The slot of the `accept` moves with e
 
 One case is left, and errs towards a page. If that first warrant is withdrawn or replaced before the servers have answered for the old users, their gaps count as lost. To tell them apart then, the ledger would have to store a generation.
 
+A block that the old run has had acknowledged since the adoption counts as an earlier one too, if it is lost. That was thought to be silent, and is not: it takes the site's memory and two failure domains, so `RanpoolLossNotRuledOut` fires. `custody.CatchingUp.ALossOfABlockThatWasAcknowledgedAfterAnAdoptionPagesAfterItsAccept` shows that.
+
 **The late ends in that run are no bug.** One site's users ended 0.5 s after the third adoption, and the checker took seven of them for users that should have stayed. An adoption ends a site's users. The site first hands over, for 500 ms at most (`kToHandOver`), and is refused meanwhile.

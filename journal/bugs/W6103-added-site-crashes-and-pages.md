@@ -2,9 +2,11 @@
 
 **Status:** mended
 
-**Found by** `ranpool search --kinds disasters,stale,ledger --real-cells 0.6 --arrays 0.5 --disk 0.15`, on seed 614000194.
+**Found by** `ranpool search`, in a schedule of disasters.
 
 **How it showed.** The search said "named a false gap, with one failure domain harmed at most". A spare site is added, and its upper node crashes 8 ms later. The site then crashes too, and two servers restart. When all are back, `runs_in_doubt` stands, and the site's first two users end as unsettled. No block is lost: those users had sent nothing. It showed on 7 of 8 seeds.
+
+A model that tested 0.8.0 showed it with no crash. A fresh site began a second run, since its MAC had released a user while it waited.
 
 **Cause.** The ledger had recorded the site's first run, but the answer never reached the site. So the site came back with no users, just as after a reboot. The ledger cannot know whether its last answer arrived, and two restarted servers could not vouch for that run. Only the site knew that it had never served, and it did not say so.
 
@@ -25,4 +27,4 @@
 
 **Stored formats.** The ids lie where releases before 0.7.0 kept other things. Those are never read as runs, since the host's word does not name them.
 
-**Tests.** `search.Search.AnAddedSiteThatOnlyCrashesRaisesNoPage` on 8 seeds, and `site.UnservedRuns.*`.
+**Tests.** `search.Search.AnAddedSiteThatOnlyCrashesRaisesNoPage` on 8 seeds, and `ru.UnservedRuns.*`.

@@ -72,17 +72,16 @@ void Alarm::on_copy(const Copy& copy) {
   on_runs();
 }
 
-bool Alarm::are_unsettled_its_forebears(const Run* since) const {
+bool Alarm::have_unsettled_had(Warrantor::Number warrant, const Run* since) const {
   // An odd number is no warrant, and says nothing of when a run's memory was copied.
   const auto came_before = [&](const Run& run) {
     return since != nullptr && run.order < since->order && run.warrant % 2 == 0 && since->warrant % 2 == 0 &&
            run.warrant < since->warrant;
   };
   const auto is_rival = [&](const Run& run) {
-    return !run.is_settled && (run.id == 0 || (run.warrant != warrantor_.number() && !came_before(run)));
+    return !run.is_settled && (run.id == 0 || (run.warrant != warrant && !came_before(run)));
   };
-  return !is_behind() &&
-         (are_earlier_settled_ || (warrantor_.is_held() && std::ranges::none_of(ledger_.runs(), is_rival)));
+  return !is_behind() && (are_earlier_settled_ || std::ranges::none_of(ledger_.runs(), is_rival));
 }
 
 bool Alarm::ask_whether_gone(Slot silence) {
@@ -174,6 +173,7 @@ void Alarm::accept_behind(bool is_away) {
       ledger_.set_run(run);
     }
     ledger_.note_accepted();
+    places_.on_accepted();
   }
   Head head = ledger_.head();
   head.behind = Head::Behind::kNo;

@@ -27,9 +27,9 @@ class Alarm {
   bool awaits_lost_users() const { return is_behind() && !warrantor_.is_held() && wants_freed_; }
   /// After a change of the ledger's runs, or of which one is present.
   void on_runs();
-  /// Whether all unsettled runs had the present run's warrant, which passes only from a run to the next in
+  /// Whether all unsettled runs had that warrant, which passes only from a run to the next in
   /// one memory. Those that came before `since`, under an earlier warrant, do not count.
-  bool are_unsettled_its_forebears(const Run* since = nullptr) const;
+  bool have_unsettled_had(Warrantor::Number warrant, const Run* since = nullptr) const;
   void settle_earlier();
   /// On the present run's word, so it is called once the ledger has that one. Returns whether any was not.
   bool settle_unserved(const protocol::Unserved& runs);

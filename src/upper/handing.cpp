@@ -63,6 +63,8 @@ void Handing::pass(const Copy& copy, bool is_marked) {
   const Ledger::Match match = ledger_.match(copy.id, copy.origin.run, span.digest);
   if (match.is_same) {
     ledger_.note(span);
+  } else if (match.is_unacked) {
+    ledger_.note(span_of(Kind::kUnacked, copy));
   } else if (context_.planted(PlantedBug::kLateInOrder)) {
     calls_.application().deliver_in_doubt(block_of(copy), ledger_.add(span), context_.now);
   } else {
@@ -80,11 +82,11 @@ void Handing::give_up(const Span& span) {
   on_moved(span);
 }
 
-void Handing::name_gap(Span gap) {
+void Handing::name_gap(Span gap, bool is_accepted) {
   // A ledger that is behind cannot tell a loss from a block that was given up, or counted before. Nor
   // can it once that is accepted, for the users that a site which was away shows only then.
-  const bool is_earlier =
-      ledger_.head().behind != Head::Behind::kNo || is_ended_by_adoption(ledger_, generation_of(gap.first));
+  const bool is_earlier = is_accepted || ledger_.head().behind != Head::Behind::kNo ||
+                          is_ended_by_adoption(ledger_, generation_of(gap.first));
   const auto blocks = static_cast<std::int64_t>(gap.next - gap.first);
   gap.is_missing &= !is_earlier;
   calls_.application().gap({gap.user, gap.first, gap.next}, ledger_.add(gap), context_.now);

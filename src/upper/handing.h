@@ -29,6 +29,7 @@ class Handing {
       : context_(context), calls_(calls), ledger_(ledger), servers_(servers), pace_(pace) {}
 
   protocol::Context& context() const { return context_; }
+  const Ledger& ledger() const { return ledger_; }
   DeliveryPace& pace() const { return pace_; }
 
   /// What the site's copies that wait in its streams take of the arena.
@@ -47,7 +48,8 @@ class Handing {
   /// For a span that no call of the application's carries.
   void note(const Span& span) { ledger_.note(span); }
   void give_up(const Span& span);
-  void name_gap(Span gap);
+  /// If it `is_accepted`, the operator has already answered the page for it.
+  void name_gap(Span gap, bool is_accepted);
   void end(const Span& span, bool is_settled);
   /// Whether the copy may be of a user that went on after this life had given it a settled end.
   bool may_follow_end(const Copy& copy) const;

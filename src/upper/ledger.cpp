@@ -441,7 +441,7 @@ void Ledger::list_for_good(const protocol::CopyId& copy) {
 bool Ledger::is_unacked(const protocol::CopyId& copy) const {
   bool is = false;
   for_each_range(copy.user, copy.seq, copy.seq + 1, [&](const Span& span, Key /*key*/) {
-    is |= span.kind == Kind::kUnacked && span.lists(copy.run, copy.seq);
+    is |= span.is_unacked() && span.lists(copy.run, copy.seq);
   });
   return is;
 }
@@ -462,6 +462,7 @@ Ledger::Match Ledger::match(const protocol::CopyId& copy, RunId origin, std::uin
     found.is_gap |= span.is_gap();
     found.is_marked |= span.is_marked && span.run == copy.run;
     if (span.origin != origin) return;
+    found.is_unacked |= span.kind == Kind::kUnackedByAll && copy.run != 0 && run(copy.run) == nullptr;
     found.may_repeat |= span.kind == Kind::kTaken;
     found.is_same |= context_.planted(PlantedBug::kAnyDigest) ? span.has_digest() || span.kind == Kind::kTaken
                                                               : span.has_digest() && span.digest == digest;

@@ -115,7 +115,8 @@ class Ledger {
     bool is_same = false;     ///< a block of that user with this digest
     bool may_repeat = false;  ///< or one with no digest to compare
     bool is_gap = false;
-    bool is_marked = false;  ///< the copy's own run had marked that gap
+    bool is_marked = false;   ///< the copy's own run had marked that gap
+    bool is_unacked = false;  ///< by a Span::Kind::kUnackedByAll
   };
   Match match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const;
 

@@ -12,6 +12,8 @@ namespace ranpool::upper {
 struct Head {
   /// Whether the application lacks what an earlier one had synced. It pages until `ranpool pool accept`.
   enum class Behind : std::uint8_t { kNo, kGoneBack, kBeganEmpty };
+  /// Whether OwnWord has yet to judge a skip, and whether the roll may since have forgotten a server's boot.
+  enum class Skip : std::uint8_t { kNone, kUnjudged, kBesideARestart };
   std::int64_t epoch = 0;
   /// The store has one of these two values, unless another ledger has taken a turn. `turn` is `last_turn`'s.
   std::uint32_t turn = 0;
@@ -22,8 +24,9 @@ struct Head {
   Behind behind = Behind::kNo;
   std::uint32_t warrant = 0;  ///< as protocol::Warrant. 0.7.0 left this and the next zero
   std::uint8_t doubted = 0;   ///< for how many tenths of a second a loss has been in question
+  Skip skip = Skip::kNone;    ///< 0.8.0 left it zero
   constexpr auto fields() {
-    return std::tie(epoch, turn, last_turn, next_turn, present, base, behind, warrant, doubted);
+    return std::tie(epoch, turn, last_turn, next_turn, present, base, behind, warrant, doubted, skip);
   }
   bool operator==(const Head&) const = default;
 };
@@ -79,6 +82,7 @@ struct Span {
     /// As kVoid, of an earlier run's user that left without a block. The next such end replaces it, so it
     /// becomes a kVoid before a copy is confirmed on its word.
     kIdle,
+    kUnackedByAll,  ///< as kUnacked, and no run that the ledger does not know had those ACKs either
   };
   Kind kind = Kind::kTaken;
   UserId user = 0;
@@ -96,13 +100,14 @@ struct Span {
   bool has(Seq seq) const { return first <= seq && seq < next; }
   bool is_run_of_copies() const { return kind == Kind::kTaken || kind == Kind::kVoid; }
   bool has_digest() const { return kind == Kind::kDigest || kind == Kind::kLate; }
+  bool is_unacked() const { return kind == Kind::kUnacked || kind == Kind::kUnackedByAll; }
   bool lists(RunId of, Seq seq) const {
-    return (is_run_of_copies() || has_digest() || kind == Kind::kUnacked || kind == Kind::kIdle) &&
-           run == of && has(seq);
+    return (is_run_of_copies() || has_digest() || is_unacked() || kind == Kind::kIdle) && run == of &&
+           has(seq);
   }
   bool is_gap() const { return kind == Kind::kGone || kind == Kind::kHole; }
   bool moves_cursor() const {
-    return kind != Kind::kLate && kind != Kind::kFloor && kind != Kind::kForgone && kind != Kind::kUnacked;
+    return kind != Kind::kLate && kind != Kind::kFloor && kind != Kind::kForgone && !is_unacked();
   }
 };
 

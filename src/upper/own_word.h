@@ -10,19 +10,26 @@ namespace ranpool::upper {
 class OwnWord {
  public:
   /// The arguments outlive it.
-  OwnWord(protocol::Context& context, const Ledger& ledger, const Boots& boots)
+  OwnWord(protocol::Context& context, Ledger& ledger, const Boots& boots)
       : context_(context), ledger_(ledger), boots_(boots) {}
 
   /// The run has paused that many times. With 0 it only vouches for its forebears. It must be said before the
   /// run's word moves the roll. Returns whether that has been judged.
   bool on_skip(RunId run, std::uint32_t pauses);
+  /// Before the roll moves.
+  void note_restarts();
   /// Once a slot.
   void tick();
 
  private:
+  void begin();
+  void note(Head::Skip skip);
+  Witnesses witnesses() const { return Witnesses::by_greetings(context_.settings, roll_, boots_); }
+
   protocol::Context& context_;
-  const Ledger& ledger_;
+  Ledger& ledger_;
   const Boots& boots_;
+  Head::Skip inherited_ = ledger_.head().skip;  ///< from the last life, until it is judged
   RunId run_ = 0;
   std::uint32_t pauses_ = 0;
   std::vector<BootTag> roll_;  ///< as it was at the skip. Empty once that is judged

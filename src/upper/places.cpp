@@ -235,12 +235,14 @@ void Places::on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox) 
   if (take_mark(mark, mark.block.seq) != nullptr) outbox.add(protocol::Mark{mark.block});
 }
 
-void Places::on_leave(const protocol::Splice& mark, bool is_last_word, protocol::RunOutbox& outbox) {
+void Places::on_leave(const protocol::Splice& mark, bool is_last_word, bool knows_forebears,
+                      protocol::RunOutbox& outbox) {
   const auto& [user, seq] = mark.block;
   const Name name{user, generation_of(seq)};
   Stream* stream = take_mark(mark, seq);
   // Another host has served the user further, and its rival need not be heard to show that.
   if (stream != nullptr && is_last_word && !stream->has_copies_beside(present(), place(user).claim->begun)) {
+    if (knows_forebears && seq < mark.next) drop_forebears_copies(*stream, mark.origin, seq, mark.next);
     stream->on_leave(present(), seq);
   } else if (stream != nullptr && stream->cursor() >= seq) {
     stream->drop_unacked(present(), seq);
@@ -257,13 +259,15 @@ void Places::on_leave(const protocol::Splice& mark, bool is_last_word, protocol:
   if (place(user).claim->generation > name.second) outbox.add(protocol::Mark{mark.block});
 }
 
-void Places::drop_forebears_copies(Stream& stream, RunId origin, Seq next) {
-  const Run* first = ledger_.run(origin);
+void Places::drop_forebears_copies(Stream& stream, RunId origin, Seq first, Seq next) {
+  const Run* attached_in = ledger_.run(origin);
   const std::uint32_t warrant = ledger_.run(present())->warrant;
   for (const Run& run : ledger_.runs()) {
-    if (run.id != present() && run.id != 0 && run.warrant == warrant &&
-        (first == nullptr || run.order >= first->order))
-      stream.drop_given_up(run.id, next);
+    if (run.id == present() || run.id == 0 || run.warrant != warrant ||
+        (attached_in != nullptr && run.order < attached_in->order))
+      continue;
+    // A run serves unrecorded only from the latest memory of a warrant, and this user has had no other.
+    stream.drop_forebears(run.id, first, next, run.id == origin);
   }
 }
 
@@ -279,7 +283,7 @@ void Places::on_given_up(const protocol::GivenUp& given_up, bool knows_forebears
   const auto give_up = [&](Seq first, Seq end) {
     if (const Seq resent = std::min(end, given_up.mark.next);
         knows_forebears && first <= stream->cursor() && stream->cursor() < resent)
-      drop_forebears_copies(*stream, given_up.mark.origin, resent);
+      drop_forebears_copies(*stream, given_up.mark.origin, stream->cursor(), resent);
     stream->on_given_up(present(), first, end);
   };
   give_up(seq, next);
@@ -388,6 +392,12 @@ void Places::on_freed(const protocol::CopyId& copy) {
     return;
   find(name)->on_freed(copy.seq + 1);
   orphan(name);
+}
+
+void Places::on_accepted() {
+  for (Place& its : places_) {
+    for (auto& [generation, stream] : its.streams) stream.on_accepted();
+  }
 }
 
 bool Places::judge(const Census::Answers& answers, bool is_settled, bool may_end) {

@@ -36,8 +36,9 @@ class Places {
   // The present run's word.
   void on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox);
   /// Unless it `is_last_word`, the user ends as an orphan does, with other runs' copies in doubt.
-  void on_leave(const protocol::Splice& mark, bool is_last_word, protocol::RunOutbox& outbox);
   /// If it `knows_forebears`, its memory has the ACKs of the earlier runs with its warrant too.
+  void on_leave(const protocol::Splice& mark, bool is_last_word, bool knows_forebears,
+                protocol::RunOutbox& outbox);
   void on_given_up(const protocol::GivenUp& given_up, bool knows_forebears, protocol::RunOutbox& outbox);
   void on_old_mark(const protocol::OldMark& mark);
   void on_gone(const protocol::Gone& gone);
@@ -76,6 +77,8 @@ class Places {
   void on_held(UserId user, Generation generation) { open({user, generation}); }
   /// A server has freed a copy that the ledger lacks.
   void on_freed(const protocol::CopyId& copy);
+  /// The operator has accepted that the ledger is behind, and with it the gaps below the marks so far.
+  void on_accepted();
   /// Moves those streams on. Returns whether any did. Orphans wait unless they `may_end`.
   bool judge(const Census::Answers& answers, bool is_settled, bool may_end);
   /// The same with no answers, for the users of runs that are all settled.
@@ -133,8 +136,8 @@ class Places {
   /// Null if the run's user is over.
   Stream* claim(const protocol::Splice& mark);
   Stream* take_mark(const protocol::Splice& mark, Seq until);
-  /// Lists the copies from the cursor up to `next` that the present run's forebears made.
-  void drop_forebears_copies(Stream& stream, RunId origin, Seq next);
+  /// Lists the copies from `first` up to `next` that the present run's forebears made.
+  void drop_forebears_copies(Stream& stream, RunId origin, Seq first, Seq next);
   /// Before a user that may have sent nothing becomes an orphan, so that a later life ends it.
   void list(Name name);
   /// Offers the present run a user after that one.

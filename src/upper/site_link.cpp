@@ -147,7 +147,8 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
     case Leave::kType:
       return each.operator()<Leave>([&](const Leave& leave) { return is_own(leave.mark.block); },
                                     [&](const Leave& leave) {
-                                      places_.on_leave(leave.mark, has_last_word(leave.mark.origin), outbox_);
+                                      const bool is_last = has_last_word(leave.mark.origin);
+                                      places_.on_leave(leave.mark, is_last, has_age_ && is_last, outbox_);
                                     });
     case GivenUp::kType:
       return each.operator()<GivenUp>(
@@ -236,7 +237,8 @@ bool SiteLink::has_users_of_another_ledger(const PairNotice& notice) const {
 }
 
 bool SiteLink::speaks_for_all() const {
-  return alarm_.are_earlier_settled() || (has_age_ && alarm_.are_unsettled_its_forebears());
+  return alarm_.are_earlier_settled() ||
+         (has_age_ && warrantor_.is_held() && alarm_.have_unsettled_had(warrantor_.number()));
 }
 
 void SiteLink::on_stop() {
@@ -246,17 +248,26 @@ void SiteLink::on_stop() {
 void SiteLink::on_echo(const RollEcho& echo) {
   store_new_servers();
   if (!alarm_.are_earlier_settled() && speaks_for_all()) alarm_.own_word().on_skip(run(), 0);
+  alarm_.own_word().note_restarts();
   // It closes a roll only once every ACK that its memory knows of is safe.
   if (roll_.on_echo(echo, speaks_for_all(), outbox_) && !alarm_.are_earlier_settled())
     alarm_.settle_earlier();
 }
 
 bool SiteLink::has_last_word(RunId origin) const {
-  if (!warrantor_.is_held()) return is_sealed(run()) && alarm_.are_earlier_settled();
-  // No other host can have a user that attached under this warrant, nor can a run from before the user's.
   const Run* first = ledger_.run(origin);
+  if (!warrantor_.is_held()) {
+    // A withdrawal takes nothing from what its memory knows, as long as no other host has had a warrant
+    // since.
+    const Warrant::Number own = ledger_.run(run())->warrant;
+    const bool is_latest =
+        warrantor_.was_issued_last(own) && !is_retired_ && !has_users_of_another_ledger(notice_);
+    return (is_sealed(run()) && alarm_.are_earlier_settled()) ||
+           (is_latest && alarm_.have_unsettled_had(own, first));
+  }
+  // No other host can have a user that attached under this warrant, nor can a run from before the user's.
   return (first != nullptr && first->warrant == warrantor_.number()) ||
-         alarm_.are_unsettled_its_forebears(first);
+         alarm_.have_unsettled_had(warrantor_.number(), first);
 }
 
 void SiteLink::answer(Phase phase) {

@@ -190,11 +190,14 @@ void Stream::drop_unacked(RunId run, Seq mark) {
   }
 }
 
-void Stream::drop_given_up(RunId run, Seq next) {
+void Stream::drop_forebears(RunId run, Seq first, Seq next, bool covers_unknown_runs) {
   const auto vouches = [&](const Marked& marked) {
-    return marked.run == run && marked.first < next && cursor_ < marked.next;
+    return (marked.run == run || covers_unknown_runs) && marked.first < next && first < marked.next;
   };
-  if (std::ranges::none_of(marks_, vouches)) handing_.note(span_to(Kind::kUnacked, run, next));
+  // A Leave is repeated while the user's last blocks are on their way.
+  if (std::ranges::any_of(marks_, vouches) || handing_.ledger().is_unacked({run, user_, next - 1})) return;
+  const Kind kind = covers_unknown_runs ? Kind::kUnackedByAll : Kind::kUnacked;
+  handing_.note({kind, user_, run, origin_.value_or(0), first, next});
 }
 
 // If the cursor is not there yet, a repeat will find it there.
@@ -232,13 +235,14 @@ void Stream::name_gap(Seq next, bool has_all_answers) {
   for (const Marked& marked : marks_) {
     if (marked.first <= cursor_ && next <= marked.next) gap.run = marked.run;
   }
-  handing_.name_gap(gap);
+  handing_.name_gap(gap, next <= accepted_);
   cursor_ = next;
 }
 
 void Stream::skip(std::optional<Seq> held, bool has_all_answers, bool is_settled) {
   if (!waiting_.empty()) held = std::min(held.value_or(~Seq{0}), waiting_.begin()->copy.id.seq);
   const Seq next = is_orphan_ ? held.value_or(mark_) : std::min(held.value_or(gone_), gone_);
+  name_gap(std::min(next, accepted_), has_all_answers);
   name_gap(std::min(next, mark_), has_all_answers);
   name_gap(next, has_all_answers);
   advance();

@@ -45,8 +45,8 @@ class Stream {
   void on_leave(RunId run, Seq mark);
   /// It has left that run, which had no ACK from `mark` on. Another run may have had some.
   void drop_unacked(RunId run, Seq mark);
-  /// The same for the numbers from the cursor up to `next`, which a later run is about to give up.
-  void drop_given_up(RunId run, Seq next);
+  /// The same for the numbers from `first` up to `next`, on the word of a later run with that one's memory.
+  void drop_forebears(RunId run, Seq first, Seq next, bool covers_unknown_runs);
   /// Another run has the user, and may not know that it left.
   void forget_leave() { leave_.reset(); }
   void on_given_up(RunId run, Seq first, Seq next);
@@ -54,6 +54,8 @@ class Stream {
   void on_gone(Seq next);
   /// An application had synced the numbers up to there, and this one has not.
   void on_freed(Seq next) { mark_ = std::max(mark_, next); }
+  /// As Places::on_accepted.
+  void on_accepted() { accepted_ = mark_; }
   /// Its turn has come, after DeliveryPace::hold.
   void resume();
   /// Its site will say no more of it.
@@ -109,6 +111,7 @@ class Stream {
   Seq safe_;
   Seq mark_;
   Seq gone_ = 0;
+  Seq accepted_ = 0;
   boost::container::small_vector<Marked, 1> marks_;
   std::optional<std::pair<RunId, Seq>> leave_;
   bool is_orphan_ = false;

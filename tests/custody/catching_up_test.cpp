@@ -172,6 +172,56 @@ TEST_F(AcceptedEarly, LaterUsersLossesCountAlsoAfterLaterAccepts) {
   }
 }
 
+// The gap counts among the earlier blocks, since no node can date its ACK.
+TEST_F(CatchingUp, ALossOfABlockThatWasAcknowledgedAfterAnAdoptionPagesAfterItsAccept) {
+  const auto backup = application.ledgers;
+  stage.start(kUpper);
+  stage.run_for(millis(20));
+  cut_off({kUpper});
+  application.ledgers = backup;
+  stage.turns[0].adopt(kUpper.index(), 1);
+  stage.start(kUpper);
+  stage.run_for(millis(50));
+  ASSERT_EQ(at_upper(Counter::ledgers_behind), 1);
+  stage.turns[0].accept();
+  stage.run_for(millis(20));
+  ASSERT_EQ(at_upper(Counter::ledgers_behind) + at_upper(Counter::runs_in_doubt), 0);
+  send(1);
+  stage.start_servers();
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Relay::kType);
+  };
+  stage.run_for(millis(10));
+  stage.kill(kSite);
+  stage.start_servers();
+  reboot_site();
+  cut_off({});
+  EXPECT_TRUE(pages());
+  EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 1}));
+}
+
+// W8106
+TEST_F(CatchingUp, GapsThatAreNamedAfterTheAcceptOfALedgerThatBeganEmptyAreNoLoss) {
+  send(3);
+  application.ledgers.clear();
+  stage.turns.clear();
+  stage.start_servers();
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Census::kType);
+  };
+  stage.start(kUpper);
+  stage.run_for(millis(50));
+  ASSERT_EQ(at_upper(Counter::ledgers_behind), 1);
+  stage.turns[0].accept();
+  stage.run_for(millis(20));
+  ASSERT_THAT(application.gaps, IsEmpty());
+  cut_off({});
+  stage.run_for(millis(300));
+  EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));
+  EXPECT_EQ(at_upper(Counter::earlier_blocks), 3);
+  EXPECT_EQ(at_upper(Counter::lost_blocks), 0);
+}
+
 TEST_F(CatchingUp, NothingPagesIfASiteRebootsWhileTwoServersAreOnlyCutOff) {
   send(3);
   cut_off({NodeId::server(0), NodeId::server(1)});

@@ -1,6 +1,7 @@
 // A site that was removed or replaced runs on.
 #include "custody/whole_pool.h"
 #include "ru/kept_memory.h"
+#include "support/open_bug.h"
 
 namespace ranpool::custody {
 namespace {
@@ -222,6 +223,14 @@ TEST_F(Warrants, AUserThatAReturnedSiteReleasesLeavesNothingInDoubt) {
   release_after_a_drain_and_two_restarts(false);
   EXPECT_THAT(delivered(), ElementsAre(0, 1));
   EXPECT_THAT(application.ends, ElementsAre(End{kUser, 0, true}));
+}
+
+TEST_F(Warrants, AnAcceptNeedsTheWordThatHostsAreOffWhichWereReplacedInTheSameFolder) {
+  const test::OpenBug open_bug("L8109");
+  stage.kill(kSite);
+  for (const NodeId server : {kOwner, kStandby}) stage.replace(server);
+  ASSERT_TRUE(pages());
+  EXPECT_TRUE(stage.turns[0].awaits_power_off());
 }
 
 void Warrants::drain_and_add_beside_a_doubt() {

@@ -1,6 +1,7 @@
 """An `adopt` that is meant for a backup ends its users, and admits no empty ledger."""
 
 from harness import FaultTest, HarnessError, Pool
+from harness.growth import stop_all
 from harness.pool import REPLACED
 
 
@@ -16,6 +17,24 @@ class AdoptAfterARestore(FaultTest):
         pool.adopt()
         pool.start(pool.upper)
         pool.expect("the site's users end", lambda: pool.site.count("ue_ended"))
+
+    def test_backup_of_a_stopped_pool_and_its_store_pages(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        assert pool.etcd
+        stop_all(pool)
+        backup, snapshot = pool.upper.ledgers.read_bytes(), pool.etcd.snapshot()
+        pool.start()
+        pool.serve()
+        pool.power_off(*pool.nodes)
+        pool.upper.ledgers.write_bytes(backup)
+        pool.etcd.restore(snapshot)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.command("advance", pool.map_version())
+        pool.start()
+        pool.expect("it pages", lambda: pool.upper.metric("runs_in_doubt"))
+        pool.serve()
+        pool.accept()
+        pool.expect("the page clears", lambda: not pool.upper.metric("runs_in_doubt"))
 
     def test_adopt_for_a_backup_admits_no_empty_mount_though_one_was_refused_before(self) -> None:
         self.restore_and_start_unmounted(was_mounted_at_first=True)

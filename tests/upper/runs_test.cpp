@@ -115,12 +115,12 @@ TEST_F(Runs, AMarkVouchesOnlyForItsOwnRunsCopies) {
 class GiveUp : public PlayedPool {
  protected:
   /// The first run's warrant is 0, and memory that is not the latest makes it odd.
-  void succeed(protocol::Warrant::Number kept_warrant, bool has_age) {
+  void succeed(protocol::Warrant::Number kept_warrant, bool has_age, Phase phase = Phase::kWaiting) {
     release(0);
     stage.play({kSite}, kUpper, [&](auto& outbox) {
       outbox.add(protocol::RunContext{kSecondRun});
       outbox.add(protocol::RunStart{.upper = upper_boot, .has_age = has_age});
-      outbox.add(protocol::PairNotice{slot_at(millis(1000)), pair, Phase::kWaiting, {}, 0, kept_warrant});
+      outbox.add(protocol::PairNotice{slot_at(millis(1000)), pair, phase, {}, 0, kept_warrant});
     });
     run = kSecondRun;
     reports = false;
@@ -139,6 +139,47 @@ TEST_F(GiveUp, OfARunWithTheLatestMemoryFreesItsForebearsCopiesForGood) {
   restart_upper();
   release_of(kFirstRun, 0, 2, 1);
   EXPECT_EQ(confirmed_to(2, kFirstRun), Seqs{0});
+  EXPECT_THAT(stage.application.late, IsEmpty());
+}
+
+// W8104
+TEST_F(GiveUp, ByALeaveFreesThemToo) {
+  succeed(0, true);
+  say(protocol::Leave{kept(0, 1)});
+  pass(millis(4));
+  EXPECT_EQ(confirmed_to(0, kFirstRun), Seqs{0});
+  EXPECT_THAT(ends(), ElementsAre(FieldsAre(kUser, 0, true)));
+  EXPECT_THAT(stage.application.late, IsEmpty());
+}
+
+TEST_F(GiveUp, ByALeaveFreesThemThoughTheWarrantWasWithdrawnWhileTheSiteWasDown) {
+  release(0);
+  reports = false;
+  say(2, protocol::HandedOn{});
+  servers[2].is_up = false;
+  stage.host(kUpper).known_map().learn({1, {{NodeId::server(2), {.is_drained = true}}}});
+  pass(millis(100));
+  ASSERT_EQ(stage.turns[kSite.index()].warrant, 1);
+  succeed(0, true, Phase::kServing);
+  say(protocol::Leave{kept(0, 1)});
+  pass(millis(20));
+  EXPECT_THAT(ends(), ElementsAre(FieldsAre(kUser, 0, true)));
+  EXPECT_THAT(stage.application.in_doubt, IsEmpty());
+  EXPECT_THAT(stage.application.late, IsEmpty());
+}
+
+TEST_F(GiveUp, ByALeaveOfARunThatCannotTellItsMemorysAgeFreesOnlyItsOwnCopies) {
+  succeed(0, false);
+  say(protocol::Leave{kept(0, 1)});
+  expect_in_doubt();
+}
+
+// W8105
+TEST_F(GiveUp, FreesTheCopiesOfAForebearThatTheLedgerNeverKnew) {
+  succeed(0, true);
+  give_up();
+  release_of(kSecondRun + 1, 0);
+  EXPECT_EQ(confirmed_to(0, kSecondRun + 1), Seqs{0});
   EXPECT_THAT(stage.application.late, IsEmpty());
 }
 

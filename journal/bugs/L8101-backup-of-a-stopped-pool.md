@@ -1,0 +1,19 @@
+# L8101: a backup of a stopped pool and its store resumes with no page
+
+**Status:** mended
+
+**Found by** a model that followed the manual's procedures on 0.8.0.
+
+**How it showed.** The application and etcd were backed up while the pool was stopped. It served on, lost power, and both were restored. After `advance` and `adopt` it served with 218 to 325 acknowledged blocks gone, and no alert.
+
+**Cause.** The ledger had no open run, so [the inquiry](../inquiry.md) took the store for its proof. A site that had lost its memory also passed for one, since it speaks for all of no runs.
+
+**Fix.** `advance` marks each turn as restored. Under that mark, or an `adopt`, the store is no proof. The site is one only if its memory goes on from the ledger's last run. With no proof, the ledger notes that there may have been runs that it does not know, and pages until `accept`. It notes that before its next turn, which takes the mark away. An upper node that ran through the restore takes that turn at once.
+
+**Test.** `upper.BackupOfAStoppedPool.*`, `faults.backup_of_a_stopped_pool_and_its_store_pages`, and `NO_ENDED_PROOF` in the model.
+
+**Cost.** If only the store of a stopped pool was restored, each site pages once. No node can tell that from a restore of both. So it is after a needless `adopt` in such a pool. The store's turns gain the key `restored`.
+
+**What is left.** An upper node that starts on both backups before either command was given cannot know of the restore. Nor does a ledger page that is from before its site's first run, since every spare site has such a ledger. It pages if the site or a server remembers anything.
+
+**Rejected.** To use the adoption would end all users, and would not cover an operator who gives only `advance`.
