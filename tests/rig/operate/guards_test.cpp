@@ -1,5 +1,6 @@
 #include <sys/socket.h>
 
+#include "daemon/state_file.h"
 #include "rig/launch/cores.h"
 #include "rig/launch/deployment.h"
 #include "rig/operate/by_hand.h"
@@ -55,9 +56,15 @@ TEST_F(Guards, AStaleStateIsReplacedButOneThatAMistakeWouldLoseIsKept) {
 
   replace_in("site-0/scenario.yaml", "users: 64", "users: 640");
   {
-    const std::ifstream in_use(path("site-0/node-state"));
+    const live::Descriptor in_use = daemon::open_if_there(path("site-0/node-state"));
+    const daemon::NodeMemory memory(in_use);
+    memory.counters(kSite).set(node::Counter::acked, 1);
     EXPECT_EQ(dry_run("site-0"), 2);
     EXPECT_THAT(text(), HasSubstr("Put the scenario back"));
+    // With no ACK it has no copy to lose, but the file stays for the others that use it.
+    memory.counters(kSite).set(node::Counter::acked, 0);
+    EXPECT_EQ(dry_run("site-0"), 0);
+    EXPECT_THAT(text(), testing::Not(HasSubstr("in place of one")));
   }
   EXPECT_EQ(dry_run("site-0"), 0);
   EXPECT_THAT(text(), HasSubstr("in place of one left from a start with other sizes"));
