@@ -2,7 +2,7 @@
 
 **Problem.** CI refused three of four submissions, for six different tests, on hosts whose hypervisor took up to 56% of the CPUs' time. Of 741 fault tests, over a hundred wait for a page or a lease, or compare a rate or a time with a limit. All assume that time passes only while the pool can run.
 
-**Decision.** Each fault test gets two CPUs of its own. A watcher at real-time priority on each of them looks at the clock every 0.5 ms, and a preloaded library lets the test's clock run for only 1 ms after the older of those looks. So the test has the time of a quiet host. A node that is paused, slow or kept waiting by the test's other processes still loses its time. No limit, load or seed has changed. `audit.drill` and `docs.*` run in the same way.
+**Decision.** Each fault test gets two CPUs of its own. A watcher at real-time priority on each of them looks at the clock every 0.5 ms, and a preloaded library lets the test's clock run for only 1 ms after the older of those looks. So the test has the time of a quiet host. A node that is paused, slow or kept waiting by the test's other processes still loses its time. No limit, load or seed has changed. The optimised build's other tests of whole pools run in the same way.
 
 | option | why it lost |
 | --- | --- |
@@ -34,6 +34,18 @@ The five marked tests showed their bugs under that hog. The check found three fa
 - **A test hung for ever if its runner was killed,** since the clock waited for dead watchers. They now release it when their parent goes.
 - **The clock was a file on disk,** by reading. A watcher could wait for the file system, while its sibling kept the kernel's worker off the other CPU. It is now shared memory.
 
+## What it gives, and what still fails
+
+With half of each CPU taken, `audit.drill`, `docs.operations`, `uplink_surge_leaves...` and `page_is_accepted...` passed, in one play each. Of 116 other live tests on the host's clock, two failed for the hog: `RunTest.KeepsThePromises...` and `PrometheusTest.ScrapesARun...`, which both want status 0. On this clock all 110 that get it passed.
+
+| bug | program without its fix | on this clock |
+| --- | --- | --- |
+| H2003, a race | `/readyz` ignores the awaited site | showed in 4 of 21 plays |
+| O8004, a race | 0.8.0, at a stretch of 20 | failed with CI's very message, and passes with the fix |
+| O2007 | 0.8.0 | failed |
+
+Taking the site's word out of the alarm did not bring W2604 back, on this clock or the host's, so that play says nothing.
+
 ## Limits
 
 - `select`, `sleep`, `epoll_wait`, timerfd, etcd, `tc`, disks and files' dates keep the host's time, so under stalls they seem quicker. The product waits by none of those calls. Add one to `steady_clock.c` when it does.
@@ -41,6 +53,7 @@ The five marked tests showed their bugs under that hog. The check found three fa
 - A race that needs three threads to run at the same instant cannot show.
 - Under heavy stalls, `allow` makes up for less of the time in which nodes waited for each other. It never gives less than its length.
 - Other work at the usual priority on the test's CPUs is not made up for.
+- The sanitized builds' live tests, and those of DPDK, of stepped clocks and of shaped links, keep the host's clock.
 - Without real-time priority, or with fewer than 16 CPUs, `scripts/test` plays the tests on the host's clock.
 - When half of each CPU is taken independently, a test lasts about three and a half times as long.
 - The host's stalls have found real bugs, and now will not. So `scripts/test release` plays stalls on purpose.
