@@ -78,7 +78,8 @@ groups:
           summary: "The ledgers of {{ $value }} sites of {{ $labels.node }} have over half of their room"
           description: "Raise the application's most_entries, and restart the node. It stops when a ledger is full, and loses nothing."
       - alert: RanpoolNodeReplaced
-        expr: increase(ranpool_replaced_total[5m]) > 0
+        # A start that was refused during a restore is counted too, and the count outlives it.
+        expr: increase(ranpool_replaced_total[5m]) > 0 unless ranpool_sites_serving > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} runs at {{ $labels.instance }}, though another has taken its place"

@@ -90,6 +90,10 @@ void Custody::on_ack(const BlockId& block, Slot slot, Pair holders) {
   servers_full_until_ = kLongAgo;
 }
 
+void Custody::on_silence(const PlannedBlock& block) {
+  if (KeptSamples::Block* kept = kept_of(block)) ++kept->silences;
+}
+
 void Custody::on_memory_refusal() { servers_full_until_ = context_.now + kMemoryRefusalLasts; }
 
 std::span<const PlannedBlock> Custody::plan(Slot slot) {
@@ -99,8 +103,13 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
   if (kept_.fullness() >= kFullForLaterBlocks && is_all_safe() &&
       std::abs(slot - cleared_in_) >= kSlotsPerClearing) {
     cleared_in_ = slot;
-    kept_.start_old_afresh(slot - kPassedOver,
-                           [&](const BlockId& id) { return mac_.is_idle(id.user, id.seq); });
+    const auto is_idle = [&](const KeptSamples::Block& block) {
+      return mac_.is_idle(block.id.user, block.id.seq);
+    };
+    // Noise goes first, since a block that was heard starts afresh without its soft state.
+    kept_.start_old_afresh(
+        slot, [&](const KeptSamples::Block& block) { return block.is_noise() && is_idle(block); });
+    if (kept_.fullness() >= kFullForLaterBlocks) kept_.start_old_afresh(slot - kPassedOver, is_idle);
   }
   const bool is_full = kept_.fullness() >= kFullForLaterBlocks;
   if (run_.is_serving() && !is_full && context_.now >= servers_full_until_) return blocks;

@@ -30,6 +30,8 @@ class Custody {
   /// A server has no memory for blocks above their marks. They would keep the others out of a short plan,
   /// so they wait for the next ACK.
   void on_memory_refusal();
+  /// Its attempt has failed, and had only noise.
+  void on_silence(const PlannedBlock& block);
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
   IntakeBucket& intake() { return intake_; }

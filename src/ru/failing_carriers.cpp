@@ -35,6 +35,14 @@ bool FailingCarriers::Carrier::add_silence(const phy::Pusch& pusch) {
   return silences.size() == kCrowd;
 }
 
+void FailingCarriers::follow_cells(const protocol::Settings& settings) {
+  for (int index = 0; index < settings.carriers_per_site; ++index) {
+    const protocol::CellId cell = settings.carrier(context_.self.index(), index).cell_id;
+    if (carriers_[index].cell != cell) carriers_[index] = {.cell = cell};
+  }
+  publish();
+}
+
 void FailingCarriers::on_outcome(const PlannedBlock& block, history::End end, bool was_silent) {
   const phy::Pusch& pusch = block.pusch;
   Carrier& carrier = carriers_[pusch.carrier % context_.settings.carriers_per_site];

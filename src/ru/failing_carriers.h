@@ -23,8 +23,10 @@ class FailingCarriers {
   /// A connected device that skips grants sends something more often than this.
   static constexpr Nanos kLongestPause = millis(30'000);
 
-  explicit FailingCarriers(protocol::Context& context) : context_(context) { publish(); }
+  explicit FailingCarriers(protocol::Context& context) : context_(context) { follow_cells(context.settings); }
 
+  /// What was seen of a cell ends with it.
+  void follow_cells(const protocol::Settings& settings);
   void on_outcome(const PlannedBlock& block, history::End end, bool was_silent);
 
  private:
@@ -40,6 +42,7 @@ class FailingCarriers {
     Slot last_passed = 0;
   };
   struct Carrier {
+    protocol::CellId cell = 0;
     int failures = 0;
     bool is_failing = false;
     Slot last_passed = slot_at(kLongAgo);

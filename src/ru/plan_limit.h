@@ -79,7 +79,9 @@ class PlanLimit {
   /// A MAC fills its credit, so a site that is granted nothing must not have a whole short plan.
   fapi::Credit credit() const {
     const std::size_t blocks = std::max(limit(), std::min({short_plan_, most_, 2 * limit() - 1}));
-    return {static_cast<int>(blocks), prbs_, prbs_ < all_prbs_ || headroom_ < kLeastBurst};
+    // In a pool of many sites, even the whole headroom is less than a burst.
+    const bool has_headroom = headroom_ >= std::min<std::size_t>(kLeastBurst, most_headroom_);
+    return {static_cast<int>(blocks), prbs_, prbs_ < all_prbs_ || !has_headroom};
   }
 
   /// What waits behind the plan that was last chosen, as in the PlanHeader.

@@ -69,6 +69,7 @@ class RadioUnit final : public node::Node {
     const Edition* due = held_.tick();
     if (due == nullptr || have_same_carriers(*told_, due->exact, site, site + 1)) return;
     told_ = &due->exact;
+    uplink_.follow_cells(due->exact);
     if (tell_) {
       gate_.follow(due->exact);
       return tell_(*due);

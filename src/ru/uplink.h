@@ -19,6 +19,7 @@ class Uplink {
  public:
   Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, Custody& custody);
   void grow() { limit_.set_carriers(context_.settings, context_.self.index()); }
+  void follow_cells(const protocol::Settings& exact) { failing_.follow_cells(exact); }
 
   /// Messages for a slot that is over are ignored. These return whether the message was good.
   bool on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section);

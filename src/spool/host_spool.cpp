@@ -78,7 +78,10 @@ void HostSpool::watch_the_bound() {
       std::min({log_ ? log_->oldest() : kNever, due_.empty() ? kNever : due_.front().spool_due, now}));
   context_.counters.set(Counter::spool_lag_ns, now - oldest);
   const Nanos overdue_from = std::max(std::exchange(watched_, now), oldest + settings.bound - settings.after);
-  if (now > overdue_from) context_.count(Counter::spool_overdue_ns, now - overdue_from);
+  // A server that was paused has yet to read the confirmations of that time, and its disk is not to blame.
+  constexpr Nanos kLongestTurn = 4 * kSlotTime;
+  if (now > overdue_from)
+    context_.count(Counter::spool_overdue_ns, std::min(now - overdue_from, kLongestTurn));
 }
 
 }  // namespace ranpool::spool

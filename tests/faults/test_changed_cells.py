@@ -37,6 +37,15 @@ class ChangedCells(FaultTest):
         self.assertEqual(users_of_second_cell(pool, since) & former, set())
         pool.judge()
 
+    def test_removed_cell_that_decoded_nothing_pages_no_more(self) -> None:
+        pool = self.two_cells()
+        usual = pool.site.knobs["snr_db"]
+        pool.site.turn(snr_db=-3, load=1)
+        pool.until("both cells fail", lambda: pool.site.metric("failing_carriers") == 2)
+        change(pool, "roof,a,51", pool.site)
+        pool.site.turn(snr_db=usual, load=0.3)
+        pool.expect("no cell fails", lambda: pool.site.metric("failing_carriers") == 0)
+
     def test_site_that_lags_airs_nothing_of_a_new_cell(self) -> None:
         pool = self.two_cells()
         heal = pool.cut_from_etcd(pool.site)

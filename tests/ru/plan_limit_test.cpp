@@ -46,6 +46,16 @@ TEST(PlanLimit, AFewWideRefusalsHoldNoSmallBlockBack) {
   EXPECT_FALSE(limit.credit().is_short);
 }
 
+// W8510
+TEST(PlanLimit, IsShortOnlyAfterRefusalsInAPoolOfManySites) {
+  PlanLimit limit({.sites = 100, .servers = 3, .phy = {}}, 0);
+  EXPECT_FALSE(limit.credit().is_short);
+  limit.on_answer({}, {8, 400});
+  EXPECT_TRUE(limit.credit().is_short);
+  for (int slot = 0; slot < 40; ++slot) limit.on_answer({2, 10}, {});
+  EXPECT_FALSE(limit.credit().is_short);
+}
+
 TEST(PlanLimit, TheCreditComesBackToAnIdleSiteButNotBetweenUplinkSlots) {
   PlanLimit limit({.sites = 4, .servers = 2, .phy = {}}, 0);
   for (int slot = 0; slot < 40; ++slot) limit.on_answer({}, {8, 400});

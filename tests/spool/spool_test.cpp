@@ -121,6 +121,18 @@ TEST(Spool, KeepsAnUnconfirmedBlockAndGivesItsSpaceBack) {
   EXPECT_TRUE(holder.disk.files().empty());
 }
 
+// W8512
+TEST(Spool, IsNotBehindForAPauseOfItsServer) {
+  Holder holder;
+  holder.hold(1);
+  holder.run(millis(1));
+  holder.agenda.run_until(holder.now() + millis(600));
+  holder.run(micros(100));
+  holder.confirm(1);
+  holder.run(millis(30));
+  EXPECT_LT(holder.counter(Counter::spool_overdue_ns), millis(30));
+}
+
 TEST(Spool, WhenFullKeepsTheOldestAndSaysSoAndCatchesUpOnceThereIsRoom) {
   Holder holder;
   for (Seq seq = 0; seq < 150; ++seq) holder.hold(seq, 10'000);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/open_bug.h"
+
 namespace ranpool::upper {
 namespace {
 
@@ -37,6 +39,19 @@ TEST_F(Submissions, AFullSiteUsesWhatQuietOnesLeave) {
   play(sites);
   sites.front() = 35'000;
   for (int slot = 0; slot < 10; ++slot) EXPECT_EQ(play(sites), 4 * (35'000 + 19 * 1000));
+}
+
+TEST(SubmissionsOfADu, UseWhatIdleDusLeave) {
+  const test::OpenBug open("T8516");
+  protocol::Settings settings{.sites = 40, .servers = 3, .cores_per_server = 2, .phy = {}};
+  settings.uppers = settings.sites;
+  SubmissionLimit limit(settings);
+  int admitted = 0;
+  for (Slot slot = 1; slot <= 100; ++slot) {
+    limit.on_site(slot, kPair);
+    admitted += limit.admits(kPair, 68'000) ? 1 : 0;
+  }
+  EXPECT_EQ(admitted, 100);
 }
 
 TEST(SubmissionsInSmallPackets, AreBoundedByTheirNumber) {

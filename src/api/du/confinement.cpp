@@ -1,17 +1,21 @@
 #include "api/du/confinement.h"
 
 #include "daemon/folder.h"
+#include "daemon/joined.h"
 #include "membership/etcd_client.h"
 #include "membership/map_store.h"
 
 namespace ranpool::du {
 namespace {
 
-bool is_beside_a_server(const live::AddressBook& book, int site) {
-  const auto own = book.nodes.find(NodeId::upper(site));
-  return std::ranges::any_of(book.nodes, [&](const auto& other) {
+bool is_beside_a_server(const std::filesystem::path& folder, const protocol::Settings& settings, int site) {
+  // Those that have joined through the map come first.
+  std::map<NodeId, live::Address> nodes = daemon::saved_addresses(folder, settings);
+  nodes.merge(live::read_address_book(folder / daemon::kAddressBookFile).nodes);
+  const auto own = nodes.find(NodeId::upper(site));
+  return std::ranges::any_of(nodes, [&](const auto& other) {
     return other.first.kind() == NodeKind::kServer &&
-           (other.second.is_loopback() || (own != book.nodes.end() && other.second.host == own->second.host));
+           (other.second.is_loopback() || (own != nodes.end() && other.second.host == own->second.host));
   });
 }
 
@@ -33,7 +37,7 @@ bool can_write(membership::MapStore& store, const std::stop_token& stop) {
 }  // namespace
 
 Confinement::Confinement(const std::filesystem::path& folder, const protocol::Settings& settings, int site) {
-  if (is_beside_a_server(live::read_address_book(folder / daemon::kAddressBookFile), site)) return;
+  if (is_beside_a_server(folder, settings, site)) return;
   if (!settings.dus) {
     throw InputError(
         "this DU would need the master key, with which its host could speak for any node. Set pool.dus: "

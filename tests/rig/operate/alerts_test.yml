@@ -130,6 +130,13 @@ tests:
           - {labels: '{alertname="RanpoolSiteJoining", node="site-0"}', value: 1}
           - {labels: '{alertname="RanpoolKeptMemoryFull", node="site-1"}', value: 1}
       - {expr: ALERTS, eval_time: 25m, exp_samples: []}
+  - name: a start that is refused during a restore, before the one that serves
+    interval: 5s
+    input_series:
+      - {series: 'ranpool_replaced_total{node="upper-0"}', values: 0+0x10 stale _x5 1+0x100}
+      - {series: 'ranpool_sites_serving{node="upper-0"}', values: 2+0x10 stale _x5 2+0x100}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 3m, exp_samples: []}
   - name: a path that drops full packets
     interval: 5s
     input_series:
