@@ -14,6 +14,6 @@
 
 **Cost.** None.
 
-**The second fix.** The first left layers, the TDD pattern and repetition unchecked, since OCUDU's PHY is not told of them. The connector now also stands in for `make_o_du_high`, which has the scheduler's configuration. The gNB exits with the cause for interleaving, PUSCH repetition, two-step random access, a satellite cell, over four transmit ports, more layers than `pool.yaml` has, or other uplink slots. `du.OcuduCell.*` tests that. A real gNB was refused for interleaving, repetition, each direction's layers and its pattern, and started once they fitted.
+**The second fix.** The first left layers, the TDD pattern and repetition unchecked, since OCUDU's PHY is not told of them. The connector now also stands in for `make_o_du_high`, which has the scheduler's configuration. The gNB exits with the cause for interleaving, PUSCH repetition, two-step random access, a satellite cell, over four transmit ports, more layers than `pool.yaml` has, or other uplink slots. `du.OcuduCell.*` tests that. A real gNB was refused for interleaving, repetition, eight ports, each direction's layers and its pattern, and started once they fitted.
 
 That costs a gNB that allowed more layers than its phones used one line of configuration. The warning of the epoch now comes with the first answer after the client has the pool's time.

@@ -10,6 +10,6 @@
 
 **Fix.** The connector writes each run, and its validators are gone. A PDSCH that the pool cannot serve is left blank, and such a PUSCH fails. Both count as `invalid`, with the cause in the log. The client still hears of that PUSCH, or its retransmission would be taken for one of the process's last block.
 
-**Test.** `du.OcuduPdsch.IsWrittenToTheGridRunByRun`. A real gNB then aired 151 SSBs in 151 frames. No phone decoded a scattered PDSCH, so their place in the grid rests on that test.
+**Test.** `du.OcuduPdsch.IsWrittenToTheGridRunByRun`. A real gNB then aired 151 SSBs in 151 frames. With aperiodic CSI, it counted 32 PUSCHs with CSI part 2 as invalid, and dropped no slot. No phone decoded a scattered PDSCH, so their place in the grid rests on that test.
 
 **Cost.** None was measured.
