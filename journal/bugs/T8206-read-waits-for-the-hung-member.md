@@ -8,9 +8,9 @@
 
 **Cause.** No member answers the quick read during an election. The patient read then began at the member that hung. This is the rest of H903.
 
-**Fix.** When the member in use fails a quick read, the others are probed side by side, with no login, and the read goes to the first that has a leader. The late member is probed only after 1 s. In the same case, the site's longest wait for an ACK was 0.2 s.
+**Fix.** When the member in use fails a quick read, the others are probed side by side, with no login, and the read goes to the first that has a leader. The late member is probed only after 1 s. In three plays of the same case, the site's longest wait for an ACK was 0.2 to 1.3 s, and never outlasted the election.
 
-**Test.** `membership.Etcd.AReadWaitsForNoMemberThatHangsWhileAnotherComesBack`.
+**Test.** `membership.Etcd.AReadWaitsForNoMemberThatHangsWhileAnotherComesBack` fails with the client of 0.8.0.
 
 **Cost.** A read that fails at its first member opens a connection to each other one.
 
