@@ -43,6 +43,18 @@ std::string why_refused(int site, const node::Turn& turn) {
       site, unheard_servers(turn));
 }
 
+// A holder that runs wipes each refusal from the store, and its servers and site follow no node without a
+// term.
+std::string why_elsewhere(int site, int upper, int holder) {
+  return fmt::format(
+      "upper-{1} has no site, since upper-{2} has taken site-{0} into the shared storage. Give upper-{1} "
+      "that "
+      "storage too. Or, to leave the site's ledger behind, stop every node, start the servers and upper-{1}, "
+      "run "
+      "this command once that is refused, and start upper-{1} before the others",
+      site, upper, holder);
+}
+
 }  // namespace
 
 std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings,
@@ -96,6 +108,11 @@ void adopt_ledgers(const std::filesystem::path& folder, const std::vector<std::s
         turn.adoption.empty_storage.erase(upper);
       }
       has_any |= !uppers.empty();
+    }
+    for (const auto& [site, turn] : book.turns) {
+      const int dealt = settings.upper_of_site(site);
+      if (!has_any && is_named(NodeId::upper(dealt)) && book.upper_of(site, settings) != dealt)
+        throw InputError(why_elsewhere(site, dealt, book.upper_of(site, settings)));
     }
     return has_any;
   });

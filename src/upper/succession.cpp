@@ -154,10 +154,14 @@ bool Succession::wants(int site) const {
   if (attendance_.fit_for() == 0 || !(takes_sites(self()) || is_left_with_it)) return false;
   // The servers remember a term that the store has lost, and a holder that runs enters itself again.
   if (its.stored.holder.term == 0 && !(is_gone && its.highest != 0)) {
-    // Its node shares no storage, or has yet to say. Then it takes the operator's word.
-    const bool is_shared =
-        is_gone && (context_.settings.shared_storage || attendance_.shares_storage(holder));
-    if (its.stored.number != 0 || (!is_shared && !is_offered(site) && its.home == holder)) return false;
+    // Its node shares no storage, or has yet to say. Then it takes the operator's word, which an order to
+    // leave is not: a new node has one until it is added.
+    const bool is_shared = context_.settings.shared_storage || attendance_.shares_storage(holder);
+    const node::Members::Term term = boots_.members().of(NodeId::upper(holder));
+    const bool is_removed = term.is_out && term.since > 0;
+    if (its.stored.number != 0 ||
+        !((is_shared && (is_gone || is_offered(site))) || is_removed || its.home != holder))
+      return false;
   }
   if (may_be_served_apart(site) && boots_.now() - its.deserted_at > 3 * kBetweenQuestions) return false;
   // One that is first may be cut off from the store, or have failed with the site.
@@ -334,14 +338,16 @@ void Succession::advance(Seat& seat) {
   const bool is_overtaken = its.stored.holder.term > its.claimed;
   if (seat.serving() != nullptr || !may_serve || is_overtaken || !attempt(seat, &Seat::resume)) return;
   const Slot next = slot_at(context_.now - context_.timing.submitted) + 1;
-  const bool is_planned = last != self() && attendance_.is_present(last);
-  seat.serve(is_planned || seat.sends(next) ? next + kHandoverSlots : next);
+  const bool hands_over = last != self() && attendance_.is_present(last);
+  seat.serve(hands_over || seat.sends(next) ? next + kHandoverSlots : next);
   its.refusal.end(boots_.now());
   announce_at_ = announce_gap_ = 0;
   if (last == self()) return;
-  context_.count(is_planned ? Counter::sites_moved_in : Counter::sites_taken_over);
+  // Nobody has had a site before its first term.
+  const bool is_failover = !hands_over && its.claimed > 1;
+  context_.count(is_failover ? Counter::sites_taken_over : Counter::sites_moved_in);
   context_.host.log(false, fmt::format("has taken site-{} from upper-{}{}", seat.index(), last,
-                                       is_planned ? "" : ", which is silent"));
+                                       is_failover ? ", which is silent" : ""));
 }
 
 void Succession::announce() {

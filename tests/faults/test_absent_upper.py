@@ -1,7 +1,8 @@
 """While one upper node is healthy, it ends up with each site."""
 
-from harness import FaultTest, Pool
-from harness.growth import sharing
+from harness import FaultTest, Pool, now
+from harness.growth import apply, expect_all_served, join, sharing, stop_all
+from harness.pool import REPLACED
 
 SHARED = {"pool.shared_storage": "true"}
 
@@ -24,3 +25,42 @@ class AbsentUpper(FaultTest):
         pool.start(pool.upper)
         pool.expect("it exits", lambda: not pool.upper.is_running)
         self.assertIn("does not share its storage", pool.upper.log())
+
+    def test_applied_site_waits_for_its_upper_node_with_storage_of_its_own(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
+        site, upper = pool.add_host("site"), pool.add_host("upper")
+        upper.knobs["shared"] = ""
+        apply(pool)
+        pool.allow(0.2)
+        self.assertIn("upper-2 has sites 2", pool.command("status").output)
+        join(pool, site, upper)
+        pool.command("init", site)
+        expect_all_served(pool)
+        pool.expect("its own application has the blocks", lambda: upper.count("deliver") > 20)
+
+    def test_adopt_says_how_a_node_gets_its_site_out_of_the_shared_storage(self) -> None:
+        pool = self.serving(sharing(Pool(sites=2, uppers=2, etcd=True)))
+        holder, upper = pool.uppers
+        pool.drain(upper)
+        pool.stop(upper)
+        pool.add(upper)
+        upper.knobs["shared"], upper.may_exit = "", True
+
+        def expect_refusal() -> None:
+            pool.start(upper)
+            pool.expect("it is refused", lambda: not upper.is_running)
+            self.assertEqual(upper.reap(), REPLACED)
+
+        expect_refusal()
+        pool.until("the holder wipes that", lambda: "refused" not in pool.command("status").output)
+        ran = pool.command("adopt", upper, "--empty", check=False)
+        self.assertIn("upper-0 has taken site-1 into the shared storage", ran.output)
+        stop_all(pool)
+        pool.start(*pool.servers)
+        expect_refusal()
+        pool.command("adopt", upper, "--empty")
+        pool.start(upper)
+        pool.expect("it has the site", lambda: upper.metric("sites_held") == 1)
+        pool.start(holder, *pool.sites)
+        since = now()
+        pool.expect("it gets the blocks", lambda: len(upper.records("deliver", since=since)) > 20)

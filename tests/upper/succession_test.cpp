@@ -82,6 +82,11 @@ class Heirs : public testing::Test {
     settings.uppers = kUppers;
     return settings;
   }
+  static protocol::Settings declared() {
+    protocol::Settings settings = pool();
+    settings.shared_storage = true;
+    return settings;
+  }
 
   explicit Heirs(const protocol::Settings& settings = pool()) : stage(settings) {
     stage.logging = false;
@@ -385,14 +390,60 @@ TEST_F(Heirs, ANodeThatAloneMissesMostServersLosesItsSitesOnce) {
   EXPECT_THAT(after(millis(1500), Counter::sites_taken_over), ElementsAre(0, 1, 1));
 }
 
-class DeclaredHeirs : public Heirs {
+/// Upper-2 has never run, and site-2 has never been served.
+class UnseenNode : public Heirs {
  protected:
-  static protocol::Settings declared() {
-    protocol::Settings settings = pool();
-    settings.shared_storage = true;
-    return settings;
+  static constexpr NodeId kNew = NodeId::upper(2);
+
+  explicit UnseenNode(const protocol::Settings& settings = pool()) : Heirs(settings) {
+    for (int upper = 0; upper < kUppers; ++upper) kill(upper);
+    stage.run_for(millis(1));  // for its last pulses to arrive
+    stage.turns.erase(2);
+    storage.ledgers.erase(2);
+    stage.start_servers();
+    for (const int upper : {0, 1}) start(upper);
+    learn({.is_out = true});
+    order(true);
   }
 
+  // A follower takes these two steps one after the other.
+  void learn(const node::Members::Term& term) {
+    for (const int upper : {0, 1})
+      stage.host(NodeId::upper(upper)).known_map().learn({term.since, {{kNew, term}}});
+  }
+  void order(bool is_leaving) {
+    for (const int upper : {0, 1}) stage.host(NodeId::upper(upper)).duty(kNew).set_leaving(is_leaving);
+  }
+};
+
+TEST_F(UnseenNode, KeepsItsSiteBeforeAndWhileItIsAdded) {
+  EXPECT_THAT(after(millis(700)), ElementsAre(2, 1, 0));
+  learn({.since = 1});
+  EXPECT_THAT(after(millis(50)), ElementsAre(2, 1, 0));
+  order(false);
+  EXPECT_THAT(after(millis(50)), ElementsAre(2, 1, 0));
+  EXPECT_EQ(stage.turns[2].holder.term, 0);
+}
+
+TEST_F(UnseenNode, LosesItsSiteOnceItIsRemovedWhichIsNoFailover) {
+  learn({.is_out = true, .since = 1});
+  EXPECT_THAT(after(millis(700)), ElementsAre(3, 1, 0));
+  EXPECT_THAT(after(0, Counter::sites_taken_over), ElementsAre(0, 0, 0));
+}
+
+class DeclaredUnseenNode : public UnseenNode {
+ protected:
+  DeclaredUnseenNode() : UnseenNode(declared()) {}
+};
+
+TEST_F(DeclaredUnseenNode, LendsItsSiteBeforeItIsAddedWhichIsNoFailover) {
+  EXPECT_THAT(after(millis(700)), ElementsAre(3, 1, 0));
+  EXPECT_THAT(after(0, Counter::sites_taken_over), ElementsAre(0, 0, 0));
+  EXPECT_THAT(after(0, Counter::sites_covered), ElementsAre(0, 0, 0));
+}
+
+class DeclaredHeirs : public Heirs {
+ protected:
   DeclaredHeirs() : Heirs(declared()) {}
 };
 
