@@ -19,7 +19,7 @@ A DU's `Petition` names the servers that are unheard, and so reached 2,333 bytes
 | Bound | How | Result |
 | --- | --- | --- |
 | 2,000 servers at an MTU of 1,280 | Simulated for 20 ms, and live by `apply`, with three running | Served |
-| 10,000 sites | Live by `apply`, with one running | Served. The simulation took 60 GB, and was ended before slot 0. See H8312 |
+| 10,000 sites | Live by `apply`, with one running | Served. The simulation took 60 GB, and was ended before slot 0. See O8208 |
 | 1,000 upper nodes | `configure` and dry runs, with all other counts at their bounds | Accepted. The simulation did not reach slot 0 in 330 s on a busy host, so no service was seen |
 | 64 shards on 512 cores; 12 carriers of 4,096 users; an MTU of 65,000 | Simulated, each by itself | Served |
 | Over 4 million users, or more upper nodes than sites | `configure` and `simulate` | Refused, with the cause |

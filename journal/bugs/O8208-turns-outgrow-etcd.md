@@ -10,4 +10,6 @@
 
 **Not mended.** No fix was built. A key for each range of sites would change a stored format, and every writer that relies on one swap. Compressing a large value would be simpler, but needs a new library. Raising etcd's `max-request-bytes` should avoid it, and was not tried.
 
-**Test.** `membership.Etcd.TheTurnsOfTheLargestPoolFitAfterABlackout`, which is marked.
+Another model met it while it tried the manual's bounds, without etcd. With 10,000 sites on shared storage and 2,000 servers, the turns have 1,625,616 bytes with no fault. By arithmetic, a blackout of so many servers may exceed the limit from about 2,000 sites on. `configure` and `apply` cannot refuse such a pool, since they cannot ask etcd for its limit.
+
+**Tests.** `membership.Etcd.TheTurnsOfTheLargestPoolFitAfterABlackout` and `membership.TurnBook.ThatOfTheLargestPoolFitsOneRequestToEtcd`, which are marked.

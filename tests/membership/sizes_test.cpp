@@ -42,7 +42,7 @@ TEST(TurnBook, ThatOfTheLargestPoolFitsOneRequestToEtcd) {
   }
   for (int server = 0; server < protocol::Settings::kMaxServers; ++server)
     book.servers[server].start = {UINT64_MAX, 1};
-  const test::OpenBug bug("H8312");
+  const test::OpenBug bug("O8208");
   EXPECT_LE(book.json(settings).size(), kEtcdsDefault);
 }
 
