@@ -119,7 +119,7 @@ void Inquiry::ask_site() {
 }
 
 void Inquiry::judge() {
-  if (result_ != Result::kOpen) return;
+  if (result_ != Result::kOpen || site_.awaited_read != 0) return;
   Witnesses servers = witnesses();
   const bool has_all = has_all_servers();
   const bool has_waited = has_all || ticks_ - answered_at_ > (answered_at_ == 0 ? kPatience : kAfterAnAnswer);
@@ -150,6 +150,10 @@ void Inquiry::tick() {
   if (servers_.empty()) return;
   // A later answer must not bring back a page that has been accepted.
   if (ledger_.has_noted_behind()) return waive();
+  if (site_.awaited_read != 0 && context_.host.turns().answered() >= site_.awaited_read) {
+    site_.awaited_read = 0;
+    if (!is_overtaken()) return refute(NodeId::site(ledger_.site()));
+  }
   const Slot silence = ++ticks_ - answered_at_;
   if (ticks_ < due_ || !links_.has_room()) return;
   judge();
@@ -161,6 +165,15 @@ void Inquiry::tick() {
   for (int server = 0; server < std::ssize(servers_); ++server) {
     if (owes_answer(server)) links_.ask(server, question(servers_[server].next));
   }
+}
+
+bool Inquiry::is_overtaken() const {
+  return context_.host.turns().stored(ledger_.site()).value_or(node::Turn{}).holder.term > ledger_.term();
+}
+
+void Inquiry::on_site_ahead() {
+  if (ledger_.term() == 0) return refute(NodeId::site(ledger_.site()));
+  if (site_.awaited_read == 0 && !is_overtaken()) site_.awaited_read = context_.host.turns().ask_to_read();
 }
 
 void Inquiry::refute(NodeId by) {
@@ -217,7 +230,7 @@ bool Inquiry::on_answer(const node::Envelope& from, const protocol::FreedSamples
   const Head& head = ledger_.head();
   const bool has_same_past = head.behind == Head::Behind::kNo && (answer.warrant | 1) > ledger_.adopted();
   if (lacks_any && has_same_past) {
-    refute(from.from);
+    on_site_ahead();
     return true;
   }
   site_.next = lacks_any ? places() : answer.next;

@@ -73,6 +73,7 @@ class Inquiry {
     RunId run = 0;
     std::uint32_t next = 0;                      ///< the same
     std::optional<protocol::FreedSamples> last;  ///< its last page, if the ledger lacks nothing of any
+    std::uint64_t awaited_read = 0;              ///< as Turns::answered, after `on_site_ahead`
   };
 
   std::uint32_t places() const { return ledger_.end_user() - ledger_.first_user(); }
@@ -89,6 +90,10 @@ class Inquiry {
   bool has_sites_proof() const;
   Witnesses witnesses() const;
   void judge();
+  /// Whether the store shows that the site has been taken again since this reading.
+  bool is_overtaken() const;
+  /// The site has freed what the ledger lacks. With shared storage, that may have been for a later holder.
+  void on_site_ahead();
   void refute(NodeId by);
   void end(Result result);
 
