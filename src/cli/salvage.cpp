@@ -3,10 +3,33 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "cli/commands.h"
 #include "daemon/folder.h"
+#include "membership/map_store.h"
 
 namespace ranpool::cli {
+namespace {
+
+// A server is silent until it has read its spool, and upper nodes wait only for one that is in service.
+void require_in_service(const daemon::NodeOptions& heir, const protocol::Settings& settings) {
+  const std::string name = heir.node.name();
+  membership::State state = membership::State::kIn;
+  try {
+    const auto store = membership::open_store(heir.folder);
+    state = pool_map_of(*store, store->read({}), settings).state(heir.node);
+  } catch (const std::runtime_error& error) {
+    // The disk may be readable only now.
+    fmt::print(stderr, "ranpool: make sure that {} is in service, since the pool map cannot be read: {}\n",
+               name, error.what());
+  }
+  if (state < membership::State::kDrained) return;
+  throw InputError(fmt::format(
+      "{0} is {1}, so the pool would not wait for its blocks. Run `ranpool pool add DIR {0}` first", name,
+      name_of(state)));
+}
+
+}  // namespace
 
 void add_salvage(CLI::App& app, ExitStatus& status) {
   struct Options {
@@ -32,6 +55,7 @@ void add_salvage(CLI::App& app, ExitStatus& status) {
     heir.node = NodeId::server(options->index);
     config::Deployment deployment = config::read_deployment(heir.folder);
     daemon::take_applied(deployment, heir.folder);
+    require_in_service(heir, deployment.settings);
     const daemon::Salvage result =
         daemon::salvage(options->from, heir, deployment.settings,
                         live::read_timing(heir.folder / daemon::kAddressBookFile).epoch);

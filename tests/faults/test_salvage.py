@@ -27,3 +27,29 @@ class Salvage(FaultTest):
         pool.command("remove", *dead, "--force")
         pool.start(pool.upper, pool.site)
         pool.judge(may_alarm=True, may_be_late=True)
+
+    def test_salvage_refuses_a_drained_server_and_the_pool_waits_for_it_once_it_is_added(self) -> None:
+        pool = self.serving(Pool(servers=5, etcd=True))
+        dead, (heir, *others) = pool.servers[:2], pool.servers[2:]
+        pool.drain(heir, *others)
+        pool.stop(heir)
+        # So it learns of the ACKs, and can name their blocks as lost.
+        pool.cut([pool.upper], dead)
+        pool.serve()
+        pool.until_spooled()
+        pool.power_off(pool.site, *dead)
+        pool.add(*others)
+        pool.start(pool.site)
+        salvage = PROGRAM, "salvage", heir.folder, heir.index, "--from", dead[0].spool / dead[0].name
+        ran = heir.host.run(*salvage, check=False)
+        self.assertEqual(ran.status, REFUSED, ran.output)
+        self.assertIn(f"pool add DIR {heir}", ran.output)
+        pool.add(heir)
+        heir.host.run(*salvage)
+        pool.command("remove", *dead, "--force")
+        pool.until("the site's reboot is judged", pool.pages)
+        # The heir stands for one that takes long to read its spool.
+        pool.allow(0.5)
+        pool.start(heir)
+        pool.judge(may_alarm=True)
+        self.assertEqual(pool.upper.metric("lost_blocks_total"), 0)
