@@ -27,7 +27,7 @@
 
 | test | before | now |
 | --- | --- | --- |
-| `docs.operations` | stretched 20 times | 100, by a mark that slows the page's own commands |
+| `docs.operations` | stretched 20 times | meant to be 100, by a mark that never reached the page. It now has the [steady clock](steady-clock.md) |
 | `package.outside` | 40 | 200 |
 | `launch.RunTest.DamagedAndMisrouted...` | 200 | 800 |
 | `RuntimeTest.AServersLongTurnDoesNotLookLikeSilence` | 100 us of a turn of 5 ms | 50 ms of 2.5 s |

@@ -43,6 +43,10 @@ With half of each CPU taken, `audit.drill`, `docs.operations`, `uplink_surge_lea
 | H2003, a race | `/readyz` ignores the awaited site | showed in 4 of 21 plays |
 | O8004, a race | 0.8.0, at a stretch of 20 | failed with CI's very message, and passes with the fix |
 | O2007 | 0.8.0 | failed |
+| W8304, a drained server's sound disk | 0.8.0 | failed |
+| A revocation from a backup | 0.8.0 | failed |
+| A server whose folder is not entered | 0.8.0 | failed |
+| A backup of a stopped pool and its store | 0.8.0 | failed. It passed once while five tests shared its two CPUs |
 
 Taking the site's word out of the alarm did not bring W2604 back, on this clock or the host's, so that play says nothing.
 

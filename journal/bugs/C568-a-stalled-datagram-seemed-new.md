@@ -12,6 +12,6 @@
 
 **Test.** None is marked, since no trigger is known. The kernel's stamps and the clock belong to the whole host, so a test can only fake their failure, and that would show a guess.
 
-**Tried.** The test then passed 300 times in a row, in one process, and 188 times on a host where no pool kept the stamps on.
+**Tried.** The test then passed 300 times in a row, in one process, and 188 times on a host where no pool kept the stamps on. It also passed 500 times while a hog took half of each CPU in bursts.
 
 **A second model's verdict on the changed test, by reading: as strict.** Only the probe's socket lives longer. The stall of 5 ms and the demand for 4 ms are the same. Stamps are on for the whole host while any socket asks, so with that socket open the kernel would also stamp for a runtime that asked too late. A runtime that never asked still gets no stamp, and fails.

@@ -10,7 +10,7 @@
 
 **Fix.** A file is at most an eighth of `pool.held_mb`, or 256 kB, and the waste that is left alone goes by that size too. A server that stops cleanly removes every file whose blocks are all confirmed. Otherwise such a file is overwritten about 10 s after its first block. The format is unchanged.
 
-**Tests.** `spool.Spool.ConfirmedBlocksThatAStartFindsLeaveRoomInTheHeldMemory`, `spool.Spool.AStartFindsNoBlockThatWasConfirmedLongAgo`, `spool.Spool.ACleanStopLeavesOnlyTheFilesOfUnconfirmedBlocks` and `faults.servers_hold_no_delivered_block_after_a_clean_stop`.
+**Tests.** `spool.Spool.ConfirmedBlocksThatAStartFindsLeaveRoomInTheHeldMemory`, `spool.Spool.AStartFindsNoBlockThatWasConfirmedLongAgo`, `spool.Spool.ACleanStopLeavesOnlyTheFilesOfUnconfirmedBlocks` and `faults.servers_hold_no_delivered_block_after_a_clean_stop`. `faults.synced_blocks_of_a_drained_site_that_is_off_are_freed` needs such blocks in a spool, so it now kills its servers where it stopped them.
 
 **Cost.** Under a light load, `ack_after: disk` renames two files every 10 s. The default sizes have the same files as before. After a clean stop, a server's first files grow in place of being overwritten, as at its first start.
 

@@ -57,7 +57,9 @@ class AbsentSites(FaultTest):
         pool.start()
         pool.drain(*pool.sites)
         pool.until("all is synced", lambda: not any(server.metric("held_blocks") for server in pool.servers))
-        pool.stop(*pool.nodes)
+        pool.stop(*pool.sites, pool.upper)
+        # A clean stop would remove those blocks from the spools.
+        pool.kill(*pool.servers)
         pool.start(*pool.servers)
         pool.until(
             "they read old blocks back",
