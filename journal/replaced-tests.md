@@ -554,3 +554,29 @@ In 0.7.1 their refusals began at the link and the ports, and they now begin at t
 | `test_scenario_keys.py` | It leaves `fronthaul.driver` to a live test, since a simulation has no driver |
 | `rig_explains_blank` and `rig_explains_miss` in the checker | They follow the new windows, and excuse no more |
 | The tests of submissions, framing, captures, kept samples, spools and faulty sites | They follow changed interfaces, with the same demands |
+
+## The changes since 0.8.0
+
+A second model, which wrote none of these changes, read every removed or changed line of the tests, harnesses and checkers since b65b3a49. It ran the four tests that it tightened, and judged the others by reading.
+
+| test | verdict | why, and what was done |
+| --- | --- | --- |
+| `RandomSchedules.DropNothingWhenNodesAreRestored...` | Less strict, and tightened | One seed in eight now tells a new story, which displaced 50 of the 300 schedules. The test plays 60 more seeds, of which 53 are of the old kind. **The displaced schedules themselves stay unplayed**, and so does an eighth of the old ones in every search of that family |
+| The audit's `forgot_without_reboot` (V8003) | Less strict, and tightened | The old rule wrongly blamed a site that missed slot 0. But the new one excused any node's first such line, and a stray `lost_packet` too. It now excuses only a site's `forgot`, and a test of the rules shows that |
+| `faults.failing_disk_of_one_of_two_holders...` (C8005) | Stricter for new blocks, less strict for old ones, and tightened | The old demand was wrong. But for a block from before the fault, the new test took the server's word that it had synced it. The failing server may now record no block as held during the second 50 refusals, in which the old test allowed no ACK |
+| `Carriers.AreDeafOnceSeveral...` (W8403) | Less strict with cause, and tightened | Its old input was the bug's. But no test was left in which a device that had passed one block counts as silent. `AreDeafIfSeveralDevicesThatHavePassedOnce...` is that test, and of the six `Carriers` tests only it fails when that rule is taken out |
+| `audit.drill` (C8002) | Less strict, with cause | The old drill could destroy a block's last copy, which no promise covers. It now waits up to 60 s between episodes, which is 3 s of air time. So a slow recovery passes, and no blow of the next episode meets orphans. The sites also stop before the pool comes to rest, so a block that only a site's stop sets free would pass. The fault tests' `judge` and the searched disasters remain for those |
+| The steady clock, in fault tests and further live tests | As strict on a quiet host | No limit, load or seed changed. The tests no longer meet the host's stalls, or a race that needs three CPUs. A release plays stalls only on the fault tests that `no_page.py` lists, so `audit.drill`, `docs.*` and `package.*` meet none. A server's wait for its doorbell is a relative futex, which keeps the host's time, so under stalls a missed ring seems shorter |
+| `Growth.NorDoesACrash...` (W8100) | The old demand was the bug | No ledger can list 30 confirmed copies in three entries. The limit stays for users with no copy. The new test has the old copies and the other two demands, and limits the growth |
+| `Guards.AStaleState...` (O2007) | The old demand was the bug | A site with no ACK has no copy to lose. One with an ACK is still refused, and a file in use is still not replaced |
+| `faults.units_wait_for_the_mounts...` (O8310) | The old demand was the bug | The unit must still wait for the spool's mount. A server now starts if that mount fails, which `spool_disks_are_mounted_late` plays. Both tests of the unit only read its text |
+| `Surge.IsMeasuredOverItsOwnWindow` (W8506) | The old demand was the bug | The ratio is still exact, and the other figures are as before. It now comes from the scenario, so it no longer shows that a surge was played. No case had used it for that |
+| `UpgradeOfCursors.*` (C8000) | As strict | All clocks move by one amount, and the assertions are the same |
+| `Upgrade.AConfiguredFolderCarriesTraffic` (C8001) | As strict about the upgrade | It also demands a slot of each site. It has lost a chance limit of 1.2 s on the start, and runs the release's scenario with another duration. The stop of every pool by hand now waits until each node catches the signal |
+| `test::eventually` | Stricter | It also ends by the clock |
+| The search's verdict | Stricter | It also fails a sound ledger that is said to have gone back, and excuses nothing new |
+| Marked fault tests (C14) | Stricter | They must show their bugs. A broken harness is not played again, and nor is any unmarked test |
+| `faults.site_beside_its_upper_node_serves...` | Stricter | It has lost its mark and is judged. It waits for service with the usual patience, where it had 1 s of air time |
+| `faults.synced_blocks_of_a_drained_site...` (H8307) | As strict | It needs delivered blocks in a spool, which a clean stop now removes. So it kills the servers, and still demands that they read such blocks back and free them |
+| The two tests that wait for a file to be 5 s newer | As strict | They wait 5 s, and then for the next write |
+| The tests of runs, turns, heirs and key records, and the model | As strict | They follow changed interfaces, or only add cases |

@@ -62,6 +62,12 @@ def audit_carrier(setting: record.Setting, carrier: int) -> Findings:
     return CarrierAudit(setting, carrier).run(_inherited[0].carrier_lines(carrier))
 
 
+def is_first_word_of_a_late_site(line: record.Line, setting: record.Setting) -> bool:
+    node = line["node"]
+    is_of_a_site = line["ev"] == "forgot" and node.startswith("site-")
+    return is_of_a_site and node not in setting.began_us and setting.is_in_first_life(node, line["t_us"])
+
+
 def take_node_line(line: record.Line, setting: record.Setting, found: Findings) -> None:
     node = line["node"]
     if line["ev"] == "start":
@@ -77,7 +83,7 @@ def take_node_line(line: record.Line, setting: record.Setting, found: Findings) 
         pass  # Lateness is judged here only where no packet can have been lost.
     elif setting.follows_a_reboot(node, line["t_us"]):
         setting.forgot_us.setdefault(node, []).append(line["t_us"])
-    elif node not in setting.began_us and setting.is_in_first_life(node, line["t_us"]):
+    elif is_first_word_of_a_late_site(line, setting):
         setting.began_us[node] = line["t_us"]
     else:
         found.add("forgot_without_reboot", str(line))

@@ -289,6 +289,14 @@ class Rules(unittest.TestCase):
             self.assertEqual({*found.broken, *history.judge().broken}, broken)
             self.assertEqual(history.setting.forgot_us, {})
 
+    def test_no_other_line_passes_for_that_of_a_site_that_misses_slot_0(self) -> None:
+        late = ("forgot", "site-0")
+        for lines in [("forgot", "server-0")], [("lost_packet", "site-0")], [late, late]:
+            setting, found = History().setting, Findings()
+            for event, node in lines:
+                audit.take_node_line({"ev": event, "node": node, "t_us": 6_000}, setting, found)
+            self.assertEqual(set(found.broken), {"forgot_without_reboot"}, lines)
+
     def test_what_a_reboot_took_from_the_application_comes_again_and_counts_once(self) -> None:
         found = History().upper_reboots().add(deliver(1, 530_000)).judge()
         self.assertEqual((found.broken, found.counts["delivered"]), ({}, 2))

@@ -31,23 +31,28 @@ class AckAfterDisk(FaultTest):
 
     def test_failing_disk_of_one_of_two_holders_stops_acks_until_it_is_mended(self) -> None:
         pool = self.serving(Pool(servers=2, settings=ON_DISK))
+        outages = []
         for server in pool.servers:
             server.host.fail_disk("/spool", syncs=True)
             failed = now()
             pool.expect("it says that it is sick", partial(server.metric, "disk_sick"))
             pool.expect("its writes fail", partial(server.metric, "spool_errors_total"))
             self.expect_refusals(pool)
+            refusing = now()
             self.expect_refusals(pool)
             # A block that both disks had before, and whose ACK came too late, rightly gets another.
             records = pool.site.record.read()
             old = {(one.place, one.seq) for one in records if one.kind == "plan" and one.time < failed}
             acks = [one for one in records if one.kind == "pass" and (one.place, one.seq) not in old]
             self.assertEqual(acks, [])
+            outages.append((server, refusing, now()))
             server.host.fail_disk()
             pool.expect_service()
         pool.judge()
         # A server records a block only once its disk has it, so this judges the old ones.
         pool.expect_two_holders()
+        for server, start, end in outages:
+            self.assertEqual(pool.holds_between(server, start, end), [], "no disk can have taken these")
 
     def test_site_leaves_a_server_whose_disk_is_slow(self) -> None:
         pool = self.serving(Pool(servers=3, settings=ON_DISK))

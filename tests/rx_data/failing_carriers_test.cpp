@@ -103,6 +103,16 @@ TEST_F(Carriers, DoNotFailForDevicesThatHaveNothingToSend) {
   EXPECT_EQ(failing(), 0);
 }
 
+TEST_F(Carriers, AreDeafIfSeveralDevicesThatHavePassedOnceAnswerNoRetransmission) {
+  pass(4, 1);
+  transmission = 1;
+  fall_silent(4, 2 * kFailures);
+  EXPECT_EQ(unused(), 3);
+  wait(FailingCarriers::kLongestPause);
+  fall_silent(1, 2 * kFailures, UINT8_MAX);
+  EXPECT_EQ(failing(), 1);
+}
+
 TEST_F(Carriers, AreDeafFromTheStartIfSeveralDevicesAnswerNoRetransmission) {
   transmission = 1;
   fall_silent(4, 2 * kFailures);

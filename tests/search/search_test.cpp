@@ -161,6 +161,7 @@ TEST(Draw, MixesEveryKindOfCarrierInEveryFamily) {
   }
 }
 
+constexpr int kParts = 6;
 class RandomSchedules : public testing::TestWithParam<int> {};
 
 TEST_P(RandomSchedules, KeepThePromisesAndMakeProgress) {
@@ -192,6 +193,9 @@ TEST_P(RandomSchedules, DropNothingWhenNodesAreRestoredClonedOrReplaced) {
   expect_no_failure(result);
   EXPECT_GT(result.coverage.blocks_late, 0U);
   EXPECT_GT(result.coverage.blocks_paged_for, 0U);
+  // One seed in eight tells a story in which nothing is restored, cloned or replaced. These make up for them.
+  constexpr std::uint64_t kMore = 10;
+  expect_no_failure(search(Family::kLedger, 1 + kParts * kEach + GetParam() * kMore, kMore));
 }
 
 TEST_P(RandomSchedules, AreOnTimeWithinEachSurge) {
@@ -211,7 +215,7 @@ TEST_P(RandomSchedules, AreOnTimeInALateSurgeOnAFullPool) {
   EXPECT_EQ(coverage.surges_judged, 1U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Search, RandomSchedules, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(Search, RandomSchedules, testing::Range(0, kParts));
 
 Scenario small_pool(const std::string& events) {
   return parse_scenario(
