@@ -8,7 +8,7 @@
 
 **Causes.** The log's thread played a whole batch before its next sync, and a batch had no bound. The node took any call that stayed unsynced for 3 s for a hang, even while earlier ones were being synced. And the heir replayed the same batch with no checkpoint on the way.
 
-**Fix.** A batch is what the receiver takes in about 0.1 s. Any sync counts as progress. A shared log also makes a checkpoint after 0.25 s of the receiver's work, or ten times what the last checkpoint took if that is more.
+**Fix.** A batch is what the receiver takes in about 0.1 s. Any sync counts as progress. A shared log also makes a checkpoint after 0.25 s of the receiver's work, or ten times what the last checkpoint took, up to a second. That limit was added when a model that tested the fix brought the bug back with checkpoints of 0.5 s.
 
 **Tests.** `durable.SlowReceiver.*` and `upper.Heirs.ASiteWhoseCallsAreSyncedSlowlyStays`, which all fail without the fix. In one play of the script that found it, the site was never given up.
 

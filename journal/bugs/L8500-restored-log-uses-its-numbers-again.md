@@ -8,13 +8,15 @@
 
 **Cause.** The count of records is part of the log, so it went back with the backup, and to 0 with `adopt --empty`.
 
-**Fix.** When the pool notes that a ledger is behind, the log raises its count to the pool's time in nanoseconds. That time never goes back, and no log gets a record a nanosecond, so the count is then above all that any earlier log used. The floor is stored in the note's frame, in a field that 0.8.0 left at 0. So a replay gives the same numbers, and old logs open unchanged. A log that is not shared does the same, since its receiver may fence too.
+**Fix.** When the pool notes that a ledger is behind, or takes a turn after the operator's `adopt` or `advance`, the log raises its count to the host's time in nanoseconds. No log gets a record a nanosecond, so the numbers from there on were never used. A wrong clock can only put them out of order with those of an earlier restore. The floor is stored in the note's frame, in a field that 0.8.0 left at 0. So a replay gives the same numbers, and old logs open unchanged. A log that is not shared does the same, since its receiver may fence too.
 
-**Test.** `durable.RestoredLog.*`. Two of the three fail without the fix. The script that found it then lacked 0 of 416 blocks.
+**The first fix failed.** It used the pool's time, and only for a ledger that was known to be behind. A model that tested it lost blocks in two ways. A node that starts before all others takes its turn before it knows the pool's time, so the jump was 0. And after a blackout nobody can refute a backup, so it is never noted as behind, though the operator has adopted it.
+
+**Tests.** `durable.RestoredLog.*` and `upper.BackupOfAStoppedPool.TellsItsApplicationOfTheAdoptionThoughNobodyRefutesIt`. The first two of the former failed on 0.8.0. The script that found the bug then lacked none of its blocks.
 
 **Cost.** Numbers are no longer dense after a restore, and need all 64 bits. The changelog says so. A note costs one checksum more, and blocks cost nothing.
 
-**What is left.** The numbers jump once the pool has found the restore. One that it cannot find, [since nobody remembers a later write](../what-no-pool-can-tell.md), moves no number.
+**What is left** is [L8517](L8517-snapshot-without-adopt-uses-numbers-again.md).
 
 | Option | Why not |
 | --- | --- |

@@ -8,9 +8,11 @@
 
 **Cause.** The site compared only a block's PRBs with a bound that was worked out for one layer. A radio that combines sends each layer, and several layers have wider samples.
 
-**Fix.** The site also compares the bytes that admission would charge for that very PDU with `most_block_bytes`. A DU gets `kInvalid` with the reason, and a `fapi::Site` gets `error_indication`.
+**Fix.** The site also compares the bytes that admission would charge for that very PDU with what the links can take, in `protocol::can_cross`. A DU gets `kInvalid` with the reason, and a `fapi::Site` gets `error_indication`.
 
-**Test.** `du.ThinLink.TakesABlockOfAnyLayersAtOnceOrCallsItInvalid`.
+**The first fix went too far.** It gave the site's own link and a server's port one slot, as the shared link has. But admission lets a site's oldest block take longer on those. A model that tested the fix found that blocks of 200 to 240 PRBs and several layers had become invalid at 10 Gbit/s, where 0.8.0 served them. The site now allows what admission does, by its own estimate of the time to demodulate.
+
+**Tests.** `du.ThinLink.*`.
 
 **Cost.** A block just above the bound, which used to pass at about its ninth try, is now invalid. The site works out each PDU's bytes once, which was not timed.
 

@@ -155,10 +155,13 @@ void DurableApplication::end(const upper::User& user, bool is_settled, const upp
               .is_settled = static_cast<std::uint8_t>(is_settled)});
 }
 
-// The count has gone back with the log. The pool's time has not, and no log gets a record a nanosecond.
-void DurableApplication::note(const upper::Entry& entry, Nanos now) {
-  logs_->add(
-      {.entry = entry, .next = upper::shows_restore(entry) ? static_cast<Seq>(std::max<Nanos>(now, 0)) : 0});
+// The count has gone back with the log, so it goes on from the host's time: no log gets a record a nanosecond.
+// The pool's time would not do, since a node may take its turn before it knows that.
+void DurableApplication::note(const upper::Entry& entry, Nanos /*now*/) {
+  Call call{.entry = entry};
+  if (upper::shows_restore(entry))
+    call.next = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  logs_->add(call);
 }
 
 std::size_t DurableApplication::unsynced(Nanos /*now*/) { return logs_->unsynced(); }

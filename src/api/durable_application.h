@@ -18,8 +18,8 @@ struct Record {
   enum class Kind : std::uint8_t { kDeliver, kDeliverInDoubt, kRecovered, kGap, kGivenUp, kEnd };
 
   Kind kind = Kind::kDeliver;
-  /// Counts the log's records from 0. A record that is replayed has the number that it had. Once a log has
-  /// been restored or emptied, the count jumps beyond all numbers that were ever used.
+  /// Counts the log's records from 0. A record that is replayed has the number that it had. After an
+  /// `adopt`, or a restore that the pool has found, the count jumps to the host's time in nanoseconds.
   std::uint64_t number = 0;
   /// `user` and `seq` are set for every kind: a gap begins at `seq`, and an end has its user's first. Only
   /// the first three kinds have bytes.
@@ -75,7 +75,7 @@ using Receivers = std::function<std::unique_ptr<Receiver>(int site)>;
 struct SharedOptions {
   upper::Sender* sender = nullptr;
   /// Of one site's log. A node that takes the site reads and replays up to this much first. A slow receiver
-  /// gets its checkpoints sooner, so that a replay takes about a quarter of a second.
+  /// gets its checkpoints sooner, so that a replay takes about a second at most.
   std::size_t checkpoint_bytes = std::size_t{1} << 20;
 };
 

@@ -18,7 +18,9 @@ using Kind = Record::Kind;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kMostCheckpointBytes = std::size_t{1} << 30;
-constexpr std::chrono::milliseconds kLongestReplay(250);
+// Of the receiver's work between a shared log's checkpoints. It is longer if those are slow.
+constexpr Clock::duration kUsualReplay = std::chrono::milliseconds(250);
+constexpr Clock::duration kLongestReplay = std::chrono::seconds(1);
 
 Clock::duration time_of(const auto& work) {
   const Clock::time_point began = Clock::now();
@@ -328,7 +330,7 @@ void LogWriter::serve(Log& log, const std::function<Receiver&()>& receiver) {
     unsaved_play += play;
     // An heir replays all since the checkpoint before it serves, and is given up if that takes seconds.
     const bool is_long =
-        is_shared_ && unsaved_play > std::max<Clock::duration>(kLongestReplay, 10 * last_checkpoint);
+        is_shared_ && unsaved_play > std::clamp(10 * last_checkpoint, kUsualReplay, kLongestReplay);
     // A checkpoint writes the ledgers whole, and they may outgrow the log.
     if (is_last || is_long ||
         log.appended() > std::max<std::uint64_t>(checkpoint_bytes_, open.ledger_bytes())) {

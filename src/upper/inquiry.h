@@ -62,6 +62,8 @@ class Inquiry {
   bool on_answer(const node::Envelope& from, const protocol::FreedSamples& answer, Bytes ends);
   /// The ledger is known to be behind, and goes on.
   void waive() { end(Result::kPassed); }
+  /// Whether the operator has said that the store, or this node's storage, has gone back.
+  bool follows_a_restore() const;
 
  private:
   struct Server {
@@ -85,8 +87,6 @@ class Inquiry {
   bool had(const protocol::CopyId& copy) const;
   bool has_all_below(const protocol::BlockId& end) const;
   bool is_closed() const;
-  /// Whether the operator has said that the store, or this node's storage, has gone back.
-  bool follows_a_restore() const;
   bool has_sites_proof() const;
   Witnesses witnesses() const;
   void judge();

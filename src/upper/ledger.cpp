@@ -219,9 +219,9 @@ void Ledger::note_accepted() {
   if (node::AirClock::is_set(context_.now)) set_adopted({adopted(), slot_at(context_.now)});
 }
 
-void Ledger::sign() {
-  if (writer() == reader()) return;
-  writer_ = {{reader()}, writer_ ? writer_->key : take_key()};
+void Ledger::sign(bool follows_a_restore) {
+  if (writer() == reader() && !follows_a_restore) return;
+  writer_ = {{reader(), follows_a_restore}, writer_ ? writer_->key : take_key()};
   write(writer_->key, writer_->line);
 }
 

@@ -58,7 +58,7 @@ class Ledger {
   /// As in Writer, or 0.
   Boot writer() const { return writer_ ? writer_->line.reader : 0; }
   /// This reading becomes the writer.
-  void sign();
+  void sign(bool follows_a_restore = false);
   /// As LeftTurns.
   bool has_left_turn(std::uint64_t value) const;
   void leave_turn(std::uint64_t value);

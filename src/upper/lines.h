@@ -131,7 +131,8 @@ struct Adopted {
 /// first that was refused, and so tells this storage from any other empty one.
 struct Writer {
   Boot reader = 0;
-  constexpr auto fields() { return std::tie(reader); }
+  bool follows_a_restore = false;  ///< by the operator's word, whatever the pool could prove. 0.8.0 left it zero
+  constexpr auto fields() { return std::tie(reader, follows_a_restore); }
 };
 
 /// The index is stored, so add only at the end.
@@ -142,7 +143,7 @@ Entry entry_of(int site, std::uint32_t key, const Line& line);
 Line line_of(int site, const Entry& entry);
 /// Whether it is the head of a ledger that an upper node has gone on from. An imported one is not yet.
 bool shows_turn(const Entry& entry);
-/// Whether it is the head of a ledger that lacks what an earlier one had, as after a restore.
+/// Whether it says that the ledger lacks what an earlier one had, or that the operator has restored it.
 bool shows_restore(const Entry& entry);
 /// Whether it only names a writer, as a start that is refused on empty storage leaves it.
 bool is_signature(const Entry& entry);

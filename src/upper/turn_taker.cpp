@@ -221,7 +221,7 @@ void TurnTaker::propose(const node::Turn& stored, bool is_ours) {
   head.last_turn = stored.value;
   head.next_turn = boot_from(mix(mix(ledger_.reader(), ledger_.site()), ++drawn_));
   ledger_.set_head(head);
-  ledger_.sign();
+  ledger_.sign(!has_turn_ && inquiry_.follows_a_restore());
   if (!is_ours) inquiry_.waive();
   from_ = stored;
   saved_by_ = calls_.last();

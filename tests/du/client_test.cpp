@@ -393,6 +393,19 @@ TEST(ThinLink, TakesABlockOfAnyLayersAtOnceOrCallsItInvalid) {
   }
 }
 
+TEST(ThinLink, OfTheSiteItselfTakesAWideBlockThatNeedsMoreThanASlot) {
+  config::Deployment deployment = pool_for_100_mhz(8);
+  deployment.settings.site_gbps = 10;
+  StagedDu du(deployment);
+  PuschPdu pdu = du.grant();
+  pdu.rb_size = 220;
+  pdu.nr_of_layers = 2;
+  pdu.qam_mod_order = 6;
+  pdu.ldpc_base_graph = 1;
+  pdu.tb_size = 960;
+  EXPECT_EQ(du.answer(du.send(pdu, {.snr_db = 40})).status, Status::kOk);
+}
+
 TEST(Overload, ABlockThatIsDecodedOnlyInPartHasNotFailedItsCrc) {
   StagedDu du(pool_for_100_mhz(1));
   Status status = du.try_once(widest(du.grant()), {35});

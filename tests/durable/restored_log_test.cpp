@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/durable_application.h"
+#include "support/open_bug.h"
 #include "support/temp_dir.h"
 #include "upper/lines.h"
 
@@ -29,16 +30,16 @@ class Fenced final : public Receiver {
 
 class RestoredLog : public testing::Test {
  protected:
-  /// One life of an upper node, which takes its turn, and crashes after these blocks.
-  void live(Behind behind, std::initializer_list<Seq> blocks) {
-    now_ += millis(1000);
+  /// One life of an upper node, which takes its turn before it knows the time, and crashes after these blocks.
+  void live(Behind behind, std::initializer_list<Seq> blocks, bool is_adopted = false) {
     DurableApplication application(folder, [this](int /*site*/) { return std::make_unique<Fenced>(rows_); });
     application.claim(0);
     while (!application.ledger(0)) std::this_thread::yield();
-    application.note(upper::entry_of(0, 0, upper::Head{.last_turn = 1, .behind = behind}), now_);
+    application.note(upper::entry_of(0, 0, upper::Head{.last_turn = 1, .behind = behind}), kLongAgo);
+    application.note(upper::entry_of(0, 2, upper::Writer{1, is_adopted}), kLongAgo);
     while (!application.resume(0)) std::this_thread::yield();
-    for (const Seq seq : blocks) application.deliver({.seq = seq}, {0, 1, {1}}, now_);
-    while (application.unsynced(now_) > 0) std::this_thread::yield();
+    for (const Seq seq : blocks) application.deliver({.seq = seq}, {0, 1, {1}}, 0);
+    while (application.unsynced(0) > 0) std::this_thread::yield();
   }
   /// After one more life, which replays the log.
   std::vector<Seq> taken() {
@@ -61,7 +62,6 @@ class RestoredLog : public testing::Test {
 
  private:
   std::map<std::uint64_t, Seq> rows_;
-  Nanos now_ = 0;
 };
 
 TEST_F(RestoredLog, UsesNoNumberAgainHoweverOftenItIsPutBack) {
@@ -82,6 +82,27 @@ TEST_F(RestoredLog, NorDoesOneThatBeginsEmpty) {
   ASSERT_THAT(taken(), ElementsAre(0, 1));
   fs::remove_all(folder);
   live(Behind::kBeganEmpty, {2});
+  EXPECT_THAT(taken(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(RestoredLog, NorDoesOneThatNobodyCouldShowToBeOld) {
+  live(Behind::kNo, {0});
+  back_up();
+  live(Behind::kNo, {1});
+  ASSERT_THAT(taken(), ElementsAre(0, 1));
+  restore();
+  live(Behind::kNo, {2}, true);
+  EXPECT_THAT(taken(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(RestoredLog, NorDoesOneThatComesBackInABlackoutWithNoAdopt) {
+  const test::OpenBug open("L8517");
+  live(Behind::kNo, {0});
+  back_up();
+  live(Behind::kNo, {1});
+  ASSERT_THAT(taken(), ElementsAre(0, 1));
+  restore();
+  live(Behind::kNo, {2});
   EXPECT_THAT(taken(), ElementsAre(0, 1, 2));
 }
 

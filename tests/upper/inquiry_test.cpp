@@ -1,5 +1,6 @@
 // A ledger that has gone back serves only once it is adopted, and an `adopt` is for the storage that it
 // names.
+#include "upper/lines.h"
 #include "upper/played_pool.h"
 
 namespace ranpool::upper {
@@ -218,6 +219,18 @@ TEST_F(BackupOfAStoppedPool, PagesIfItWasAdopted) {
   reboot_site();
   adopt();
   EXPECT_TRUE(pages());
+}
+
+// L8500
+TEST_F(BackupOfAStoppedPool, TellsItsApplicationOfTheAdoptionThoughNobodyRefutesIt) {
+  const auto shows_it = [&] {
+    return std::ranges::any_of(stage.application.ledgers[kSite.index()], [](const auto& kept) { return shows_restore(kept.second); });
+  };
+  reboot_site();
+  ASSERT_FALSE(shows_it());
+  adopt();
+  ASSERT_TRUE(starts_with(stage.application.ledgers));
+  EXPECT_TRUE(shows_it());
 }
 
 TEST_F(BackupOfAStoppedPool, IsProvenAfterARestoreByTheSiteThatSealedIt) {

@@ -71,7 +71,7 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
     : settings_(&deployment.settings),
       first_user_(index * deployment.settings.users_per_site()),
       most_prbs_(protocol::most_block_prbs(deployment.settings)),
-      most_bytes_(protocol::most_block_bytes(deployment.settings)),
+      block_window_(protocol::block_window(deployment.settings)),
       state_(state),
       log_(log),
       counters_(counters),
@@ -106,7 +106,7 @@ void FapiMac::follow(const Settings& settings) {
   settings_ = &settings;
   cells_.follow(settings);
   most_prbs_ = protocol::most_block_prbs(settings);
-  most_bytes_ = protocol::most_block_bytes(settings);
+  block_window_ = protocol::block_window(settings);
 }
 
 void FapiMac::on_kept(const phy::Pusch& last, Seq seq) {
@@ -187,7 +187,7 @@ std::string_view FapiMac::fault_of_allocation(const protocol::CheckedPusch& chec
   if (!settings_->carries(pusch.carrier, Direction::kUplink, pusch.slot))
     return "slot must be an uplink slot of the carrier's TDD pattern";
   if (pdu.rb_size > most_prbs_) return "rb_size is too wide to cross the fronthaul and be decoded in time";
-  if (pdu.rb_size > protocol::kLeastBlockPrbs && protocol::uplink_bytes(*settings_, pusch) > most_bytes_)
+  if (!protocol::can_cross(*settings_, block_window_, pusch))
     return "rb_size is too wide to cross the fronthaul in time, with these layers and this modulation";
   if (protocol::checked_bytes(settings_->carrier(pusch.carrier).block_check, pusch.bytes()) <=
       protocol::kBlockCheckBytes)

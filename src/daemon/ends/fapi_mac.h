@@ -156,7 +156,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   const protocol::Settings* settings_;
   UserId first_user_;
   int most_prbs_;
-  std::int64_t most_bytes_;
+  Nanos block_window_;
   State state_;
   UndoLog& log_;
   node::Counters& counters_;
