@@ -155,8 +155,8 @@ void DurableApplication::end(const upper::User& user, bool is_settled, const upp
               .is_settled = static_cast<std::uint8_t>(is_settled)});
 }
 
-// The count has gone back with the log, so it goes on from the host's time: no log gets a record a nanosecond.
-// The pool's time would not do, since a node may take its turn before it knows that.
+// The count has gone back with the log, so it goes on from the host's time: no log gets a record a
+// nanosecond. The pool's time would not do, since a node may take its turn before it knows that.
 void DurableApplication::note(const upper::Entry& entry, Nanos /*now*/) {
   Call call{.entry = entry};
   if (upper::shows_restore(entry))

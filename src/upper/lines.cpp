@@ -64,7 +64,8 @@ bool shows_restore(const Entry& entry) {
   const std::optional<Line> line = intact_line_of(entry);
   const Head* head = line ? std::get_if<Head>(&*line) : nullptr;
   const Writer* writer = line ? std::get_if<Writer>(&*line) : nullptr;
-  return (head != nullptr && head->behind != Head::Behind::kNo) || (writer != nullptr && writer->follows_a_restore);
+  return (head != nullptr && head->behind != Head::Behind::kNo) ||
+         (writer != nullptr && writer->follows_a_restore);
 }
 
 bool is_signature(const Entry& entry) {

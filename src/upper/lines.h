@@ -131,7 +131,8 @@ struct Adopted {
 /// first that was refused, and so tells this storage from any other empty one.
 struct Writer {
   Boot reader = 0;
-  bool follows_a_restore = false;  ///< by the operator's word, whatever the pool could prove. 0.8.0 left it zero
+  bool follows_a_restore =
+      false;  ///< by the operator's word, whatever the pool could prove. 0.8.0 left it zero
   constexpr auto fields() { return std::tie(reader, follows_a_restore); }
 };
 

@@ -30,7 +30,8 @@ class Fenced final : public Receiver {
 
 class RestoredLog : public testing::Test {
  protected:
-  /// One life of an upper node, which takes its turn before it knows the time, and crashes after these blocks.
+  /// One life of an upper node, which takes its turn before it knows the time, and crashes after these
+  /// blocks.
   void live(Behind behind, std::initializer_list<Seq> blocks, bool is_adopted = false) {
     DurableApplication application(folder, [this](int /*site*/) { return std::make_unique<Fenced>(rows_); });
     application.claim(0);

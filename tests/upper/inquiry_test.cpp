@@ -224,7 +224,8 @@ TEST_F(BackupOfAStoppedPool, PagesIfItWasAdopted) {
 // L8500
 TEST_F(BackupOfAStoppedPool, TellsItsApplicationOfTheAdoptionThoughNobodyRefutesIt) {
   const auto shows_it = [&] {
-    return std::ranges::any_of(stage.application.ledgers[kSite.index()], [](const auto& kept) { return shows_restore(kept.second); });
+    return std::ranges::any_of(stage.application.ledgers[kSite.index()],
+                               [](const auto& kept) { return shows_restore(kept.second); });
   };
   reboot_site();
   ASSERT_FALSE(shows_it());
