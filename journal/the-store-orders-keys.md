@@ -38,6 +38,7 @@ Only the chosen ones were built.
 
 - A store that is restored to an entry that no starting node has ever heard of is obeyed. That takes two losses of the store, and looks exactly like a new command.
 - A revocation that was given without the store, or by 0.8.0, has no entry. If it is lost from both the store and the folder of keys, only the clock puts the next one above it. Otherwise `keys status` names the nodes, unless the two counts are equal.
+- 0.8.0 did not list the keys that it retired, so `keys enter` takes such a key. It was seen once.
 - A site does not refuse its own revoked key. Its host is taken to be in other hands.
 - A site whose key is more than three masters old does not know that.
 

@@ -131,15 +131,38 @@ void require_allowed(const Options& options, const ops::KeyRecord& record, const
                   (options.keys / ops::kMasterKeyFile).string()));
 }
 
-/// Empty while the store is away.
-ops::KeyRecord stored_record(const Options& options, const Pool& pool) {
+/// Without what cannot be read.
+ops::KeyRecord read_record(const Options& options, const Pool& pool, bool with_copy) {
+  using From = ops::KeyRecord::From;
   ops::KeyRecord record(pool.settings.epoch);
-  try {
-    record.merge(membership::open_withdrawal_stores(options.folder).back()->read({}).text.value_or(""));
-  } catch (const std::runtime_error&) {
-    // A theft is no time to wait for it.
+  const auto stores = membership::open_withdrawal_stores(options.folder);
+  for (const auto& store : stores) {
+    const From from = store == stores.back() ? From::kStore : From::kCopy;
+    try {
+      if (with_copy || from == From::kStore) record.merge(store->read({}).text.value_or(""), from);
+    } catch (const std::runtime_error&) {
+      // A theft is no time to wait for it.
+    }
   }
   return record;
+}
+
+/// The clock puts it above a count that neither the folder of keys nor the record has any more. If the clock
+/// is wrong too, the nodes that know that count refuse both keys.
+int count_after(int known) {
+  constexpr std::int64_t kStartOf2026 = 1'767'225'600;
+  constexpr std::int64_t kMostByClock = 900'000'000;
+  const std::int64_t seconds = live::wall_now() / live::kWallSecond - kStartOf2026;
+  return std::max(known + 1, static_cast<int>(std::clamp<std::int64_t>(seconds, 0, kMostByClock)));
+}
+
+/// Nodes refuse a file that lacks a revocation, as a backup may. They also refuse one of a lower version than
+/// the lost file's, which nothing has recorded.
+void catch_up(ops::KeyFile& master, const ops::KeyRecord& record) {
+  const std::map<int, int> known = record.allowed_of(master).value_or(master).revoked;
+  if (known == master.revoked) return;
+  master.revoked = known;
+  master.version = count_after(static_cast<int>(master.version));
 }
 
 /// Lets `step` change the record, if that allows the keys as they were `before` it. Returns whether the
@@ -189,9 +212,12 @@ void rotate(const Options& options, KeyStep step) {
   change(options, [&](ops::KeyFile& master) {
     const ops::KeyFile before = master;
     ops::take_step(master, step, pool.settings.epoch);
-    if (step != KeyStep::kRetire) require_allowed(options, stored_record(options, pool), before);
-    if (step == KeyStep::kStage) return;
-    if (master != before && !has_reached_all(options, pool, before)) {
+    const ops::KeyRecord record = read_record(options, pool, step == KeyStep::kRetire);
+    if (step != KeyStep::kRetire) require_allowed(options, record, before);
+    // An earlier try may have recorded the retirement and then failed to write the files.
+    const bool is_in_force = before.previous && !record.allowed_of(before).value_or(before).previous;
+    if (step != KeyStep::kStage && master != before && !is_in_force &&
+        !has_reached_all(options, pool, before)) {
       throw InputError(
           fmt::format("this step would cut off the nodes that lack version {} of the keys. Copy "
                       "their files to them, or name them with --without",
@@ -202,6 +228,7 @@ void rotate(const Options& options, KeyStep step) {
         !asks_a_holder_of_master(options, pool))
       throw InputError(
           "nothing has recorded the old key, so a start with an old `master` would let it back in");
+    catch_up(master, record);
   });
 }
 
@@ -218,15 +245,6 @@ void warn_of_master_beside(NodeId site, const live::AddressBook& book) {
   }
 }
 
-/// The clock puts it above a count that neither the folder of keys nor the record has any more. If the clock
-/// is wrong too, the nodes that know that count refuse both keys.
-int count_after(int known) {
-  constexpr std::int64_t kStartOf2026 = 1'767'225'600;
-  constexpr std::int64_t kMostByClock = 900'000'000;
-  const std::int64_t seconds = live::wall_now() / live::kWallSecond - kStartOf2026;
-  return std::max(known + 1, static_cast<int>(std::clamp<std::int64_t>(seconds, 0, kMostByClock)));
-}
-
 void revoke(const Options& options) {
   const Pool pool(options.folder, Pool::Store::kMayBeAway);
   const std::set<NodeId> sites = nodes_named(options.sites, pool);
@@ -240,9 +258,11 @@ void revoke(const Options& options) {
     const ops::KeyFile before = master;
     record_step(options, pool, before, "The nodes record it once they have the new `master`",
                 [&](ops::KeyRecord& record, bool is_for_store) {
-                  std::map<int, int> known = record.allowed_of(before).value_or(before).revoked;
+                  master = before;
+                  catch_up(master, record);
                   for (const NodeId site : sites) {
-                    const int times = master.revoked[site.index()] = count_after(known[site.index()]);
+                    const int times = master.revoked[site.index()] =
+                        count_after(master.revoked[site.index()]);
                     if (is_for_store) record.enter_revocation(site.index(), times);
                   }
                   record.follow(master);

@@ -146,7 +146,9 @@ void KeyRecord::merge(const std::string& text, From from) {
         (word == "master" || (in >> master.entry && is_name_of_key(master.entry))))
       masters.emplace_back(epoch, master);
     if (word == "replaced") replaced.insert(name);
-    if (int site = 0, times = 0; word == "revoked" && in >> site >> times) raise(revoked_[name][site], times);
+    if (int site = 0, times = 0;
+        word == "revoked" && in >> site >> times && site >= 0 && times > 0 && times <= kMostTimes)
+      raise(revoked_[name][site], times);
     if (int site = 0, times = 0; word == "revocation" && in >> site >> times && times < kMostTimes)
       revocations[name] = {site, times};
     if (word == "retired") retired_.insert(name);

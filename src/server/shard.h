@@ -20,6 +20,7 @@ struct Shared {
   HostBooks books;
   spool::HostSpool spool;
   std::vector<SiteWait> site_waits;  ///< by shard
+  std::atomic<int> shards_with_a_lease = 0;
 };
 
 /// Does all of the protocol for the sites of one shard, on one core at a time. The arguments outlive it.

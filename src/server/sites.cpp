@@ -21,8 +21,14 @@ void hear(Site& site, Slot slot, NodeId partner) {
 
 }  // namespace
 
-Sites::Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, int lanes)
-    : context_(context), peers_(peers), relayer_(relayer), by_index_(context.settings.sites), lanes_(lanes) {
+Sites::Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, int lanes,
+             std::atomic<int>& shards_with_a_lease)
+    : context_(context),
+      peers_(peers),
+      relayer_(relayer),
+      shards_with_a_lease_(shards_with_a_lease),
+      by_index_(context.settings.sites),
+      lanes_(lanes) {
   const protocol::Settings& settings = context.settings;
   for (int index = 0, next_lane = 0; index < settings.sites; ++index) {
     const protocol::Pair pair = placement().pair(index);
@@ -112,7 +118,8 @@ void Sites::show_readiness() {
       asking += site != nullptr && site->heard > slot_at(context_.now) - kLately ? 1 : 0;
     }
   }
-  context_.counters.set(node::Counter::sites_unleased, knows_any ? asking : unknown);
+  if (std::exchange(has_lease_, knows_any) != knows_any) shards_with_a_lease_ += knows_any ? 1 : -1;
+  context_.counters.set(node::Counter::sites_unleased, shards_with_a_lease_ > 0 ? asking : unknown);
 }
 
 bool Sites::wants_to_go(const Site& site) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <vector>
 
@@ -37,7 +38,8 @@ struct Site {
 /// has to say, so messages wait for company for as long as they can.
 class Sites {
  public:
-  Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, int lanes);
+  Sites(protocol::Context& context, const Peers& peers, Relayer& relayer, int lanes,
+        std::atomic<int>& shards_with_a_lease);
   void grow() {
     by_index_.resize(context_.settings.sites);
     listed_.reserve(context_.settings.sites);
@@ -87,6 +89,7 @@ class Sites {
   protocol::Context& context_;
   const Peers& peers_;
   Relayer& relayer_;
+  std::atomic<int>& shards_with_a_lease_;
   Warrants warrants_{context_};
   std::vector<Site*> by_index_;
   std::deque<Site> sites_;
@@ -96,6 +99,7 @@ class Sites {
   int load_ = 0;  ///< this shard's part of Presence::load
   Slot weighed_ = slot_at(kLongAgo);
   Slot ticks_ = 0;
+  bool has_lease_ = false;
   bool leaving_ = false;
   bool is_disk_sick_ = false;
 };

@@ -65,6 +65,16 @@ class Health(FaultTest):
         pool.expect("it is ready", lambda: new.get("/readyz") == OK)
         pool.judge()
 
+    def test_server_is_ready_though_all_sites_of_one_shard_are_off(self) -> None:
+        settings = {"pool.cores_per_server": 2, "pool.shards": 2}
+        pool = self.serving(Pool(servers=3, sites=2, uppers=2, etcd=True, settings=settings))
+        assert pool.etcd
+        self.expect_all_ready(pool)
+        pool.stop(pool.sites[1], pool.uppers[1])
+        pool.etcd.stop()
+        pool.allow(1.5)
+        pool.expect("they are ready", lambda: all(node.get("/readyz") == OK for node in pool.servers))
+
     def test_server_that_nobody_hears_is_not_ready(self) -> None:
         pool = self.serving(Pool(servers=3))
         mute = pool.servers[0]

@@ -446,7 +446,13 @@ class KeyChanges(FaultTest):
         hand_out(pool, *office)
         pool.expect("it hears nobody", lambda: first.get("/readyz")[0] == 503)
         shutil.copytree("backup", KEYS, dirs_exist_ok=True)
+        # A command that could read the record would take the first revocation over.
+        assert pool.etcd
+        pool.etcd.stop()
+        (pool.folder / "withdrawn-keys.txt").unlink()
         keys(pool, "revoke", second.name)
+        pool.etcd.start()
+        pool.until("etcd answers", pool.etcd.answers)
         copy_to(*office)
         pool.expect("all say that it is old", lambda: all(node.metric("key_file_refused") for node in office))
         self.expect_refusal(pool, "status", BEHIND, "server-0 has version 1, and refuses its file")

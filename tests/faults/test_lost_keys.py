@@ -8,8 +8,8 @@ from harness.tools import REFUSED
 
 
 class LostKeys(FaultTest):
-    def backed_up_pool(self) -> Pool:
-        pool = Pool(etcd=True)
+    def backed_up_pool(self, sites: int = 1) -> Pool:
+        pool = Pool(etcd=True, sites=sites)
         give_own_keys(*pool.nodes)
         shutil.copytree(KEYS, "backup")
         return self.serving(pool)
@@ -88,6 +88,33 @@ class LostKeys(FaultTest):
             pool.until("they run", lambda: all(node.metrics() for node in pool.nodes))
             pool.expect("it hears nobody", lambda: pool.site.get("/readyz")[0] == 503)
             self.assertFalse(pool.allow_service(0.3), "the revoked key serves")
+
+    def test_command_from_a_backup_takes_over_the_revocations_that_it_lacks(self) -> None:
+        pool = self.backed_up_pool(sites=2)
+        for _ in range(3):
+            keys(pool, "revoke", pool.sites[1].name)
+        hand_out(pool, *pool.nodes)
+        for command in (("revoke", pool.sites[0].name), ("stage",)):
+            self.take_the_backup()
+            keys(pool, *command)
+            hand_out(pool, *pool.nodes)
+        pool.expect_service()
+
+    def test_retirement_that_wrote_no_file_can_be_repeated(self) -> None:
+        pool = self.backed_up_pool()
+        for step in STEPS[:2]:
+            keys(pool, step)
+            hand_out(pool, *pool.nodes)
+        obstacle = KEYS / ".draft"
+        (obstacle / "in-the-way").mkdir(parents=True)
+        self.assertNotEqual(keys(pool, "retire", "--wait", "60", check=False).status, 0)
+        shutil.rmtree(obstacle)
+        pool.until(
+            "the nodes know of it", lambda: all(node.metric("key_file_refused") for node in pool.servers)
+        )
+        keys(pool, "retire")
+        hand_out(pool, *pool.nodes)
+        pool.expect_service()
 
     def test_site_refuses_the_retired_key_before_it_has_its_file(self) -> None:
         pool = self.backed_up_pool()
