@@ -50,13 +50,15 @@ With half of each CPU taken, `audit.drill`, `docs.operations`, `uplink_surge_lea
 
 Taking the site's word out of the alarm did not bring W2604 back, on this clock or the host's, so that play says nothing.
 
+The 278 tests that demand no page were played once under `stall.py one 0.7`. One failed, and did so without stalls too, since [H8307](bugs/H8307-restart-holds-delivered-blocks.md)'s fix had taken its premise. No stall raised a page.
+
 ## Limits
 
 - `select`, `sleep`, `epoll_wait`, timerfd, etcd, `tc`, disks and files' dates keep the host's time, so under stalls they seem quicker. The product waits by none of those calls. Add one to `steady_clock.c` when it does.
 - At the start of a stall, the other CPU works for up to 0.5 ms while the clock stands.
 - A race that needs three threads to run at the same instant cannot show.
 - Under heavy stalls, `allow` makes up for less of the time in which nodes waited for each other. It never gives less than its length.
-- Other work at the usual priority on the test's CPUs is not made up for.
+- Other work at the usual priority on the test's CPUs is not made up for. Beside such work, `size_with_racks_and_a_kill_in_a_longer_run` once met its limit of 270 s.
 - The sanitized builds' live tests, and those of DPDK, of stepped clocks and of shaped links, keep the host's clock.
 - Without real-time priority, or with fewer than 16 CPUs, `scripts/test` plays the tests on the host's clock.
 - When half of each CPU is taken independently, a test lasts about three and a half times as long.
