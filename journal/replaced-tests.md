@@ -580,3 +580,14 @@ A second model, which wrote none of these changes, read every removed or changed
 | `faults.synced_blocks_of_a_drained_site...` (H8307) | As strict | It needs delivered blocks in a spool, which a clean stop now removes. So it kills the servers, and still demands that they read such blocks back and free them |
 | The two tests that wait for a file to be 5 s newer | As strict | They wait 5 s, and then for the next write |
 | The tests of runs, turns, heirs and key records, and the model | As strict | They follow changed interfaces, or only add cases |
+
+## Seeds of two open bugs in 0.8.1
+
+The fixes of 0.8.1 change the size and timing of messages, which changes the seeds on which two open bugs show. Neither bug was mended, and neither test could be kept as it was. A model measured both bugs on both releases, in simulation.
+
+| Bug | Late in 0.8.0 | Late in 0.8.1 | The change |
+| --- | --- | --- | --- |
+| T18, `sim-admit-thin-ports-two-antennas` | Seed 98 of 300 | Seed 125 of 300 | The marked case also plays seed 125, and keeps all that it had |
+| T2, the surge of slow blocks | Seed 31 of 56 | Seeds 6 and 25 of 56 | **Seed 6 had to hold, and now shows the bug.** It has moved to the marked test, which began at seed 56. `ACrashAmongSlowBlocks` demands ten seeds where it demanded eight |
+
+One failure in 56 against two cannot show that T2 has got worse, nor rule that out.

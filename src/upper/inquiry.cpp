@@ -64,7 +64,10 @@ bool Inquiry::is_closed() const { return std::ranges::all_of(ledger_.runs(), &Ru
 
 bool Inquiry::follows_a_restore() const {
   const node::Turn stored = context_.host.turns().stored(ledger_.site()).value_or(node::Turn{});
-  return stored.is_restored || stored.adoption.ledgers.contains(context_.self.index());
+  // A run is recorded only under a turn.
+  const Head& head = ledger_.head();
+  const bool has_gone_back = stored.number < head.turn || (stored.number == 0 && head.present != 0);
+  return has_gone_back || stored.is_restored || stored.adoption.ledgers.contains(context_.self.index());
 }
 
 bool Inquiry::has_sites_proof() const {
@@ -139,8 +142,9 @@ void Inquiry::judge() {
   if (is_hopeless || is_overdue) {
     result_ = Result::kPassed;
     doubt_ = std::move(servers);
-    // Before the turn that ends the store's word of the restore, so that the page outlasts this life.
-    if (is_closed()) ledger_.doubt_unknown_runs();
+    // Before the turn that ends the store's word of the restore, so that the page outlasts this life. An
+    // `accept` that came back with the store then covers it no more.
+    if (is_closed() || follows_a_restore()) ledger_.doubt_unknown_runs();
   } else if (has_all && !site_.is_asked) {
     ask_site();
   }

@@ -1,5 +1,6 @@
 # A lasting overload of thin ports. Any change of timing changes which seeds are late.
 # open bug: T18
+# seeds: 125 to 125
 # seeds: 98 to 98
 # seeds: 1 to 60
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink

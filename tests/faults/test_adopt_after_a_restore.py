@@ -20,8 +20,21 @@ class AdoptAfterARestore(FaultTest):
 
     def test_backup_of_a_stopped_pool_and_its_store_pages(self) -> None:
         pool = self.serving(Pool(etcd=True))
-        assert pool.etcd
         stop_all(pool)
+        self.expect_a_page_for_a_backup(pool)
+
+    def test_backup_of_a_store_with_an_accept_pages(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.power_off(pool.site, *pool.servers)
+        pool.start()
+        pool.until("it pages", lambda: pool.upper.metric("runs_in_doubt"))
+        pool.serve(200)
+        stop_all(pool)
+        pool.command("accept")
+        self.expect_a_page_for_a_backup(pool)
+
+    def expect_a_page_for_a_backup(self, pool: Pool) -> None:
+        assert pool.etcd
         backup, snapshot = pool.upper.ledgers.read_bytes(), pool.etcd.snapshot()
         pool.start()
         pool.serve()

@@ -455,7 +455,7 @@ TEST(Search, ACrashInASurgeBothWaysMakesNoSlotLate) {
 }
 
 TEST(Search, ACrashInASurgeOfSlowBlocksMakesNoSlotLate) {
-  expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash", 56);
+  expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash", 6);
 }
 
 TEST(Search, AnAddedSiteThatOnlyCrashesRaisesNoPage) {
@@ -469,15 +469,14 @@ TEST(Search, AnAddedSiteThatOnlyCrashesRaisesNoPage) {
   }
 }
 
-constexpr int kSlowSurges = 2;
 class ACrashAmongSlowBlocks : public testing::TestWithParam<int> {};
 
 // The marked test's schedule, on seeds that do not show its bug. Each takes about 7 s.
 TEST_P(ACrashAmongSlowBlocks, MakesNoSlotLate) {
-  expect_none_fails("open/crash-in-a-surge-of-slow-blocks.yaml", GetParam(), kSlowSurges);
+  expect_none_fails("open/crash-in-a-surge-of-slow-blocks.yaml", GetParam(), 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ACrashAmongSlowBlocks, testing::Range(0, 8, kSlowSurges));
+INSTANTIATE_TEST_SUITE_P(Seeds, ACrashAmongSlowBlocks, testing::Values(0, 1, 2, 3, 4, 5, 7, 8, 9, 10));
 
 TEST(Search, AnOrphanWithManyGapsLeavesTheServersInTime) {
   expect_open("H4100", "orphan-with-a-hundred-gaps.yaml", "left blocks on a server");

@@ -215,6 +215,12 @@ TEST_F(BackupOfAStoppedPool, PagesIfTheStoreWasRestored) {
   EXPECT_FALSE(pages());
 }
 
+TEST_F(BackupOfAStoppedPool, PagesIfTheStoreWasEmptied) {
+  reboot_site();
+  turn() = {};
+  EXPECT_TRUE(pages());
+}
+
 TEST_F(BackupOfAStoppedPool, PagesIfItWasAdopted) {
   reboot_site();
   adopt();
