@@ -458,6 +458,10 @@ TEST(Search, ACrashInASurgeOfSlowBlocksMakesNoSlotLate) {
   expect_open("T2", "crash-in-a-surge-of-slow-blocks.yaml", "broke on_time in a surge, with a crash", 6);
 }
 
+TEST(Search, ASiteThatIsReplacedForAMomentLeavesItsLedgerSound) {
+  expect_open("W8111", "site-is-replaced-for-a-moment.yaml", kFalseBackup);
+}
+
 TEST(Search, AnAddedSiteThatOnlyCrashesRaisesNoPage) {
   Scenario scenario =
       load_scenario(RANPOOL_SOURCE_DIR "/tests/search/added-site-crashes-with-two-servers.yaml", {});

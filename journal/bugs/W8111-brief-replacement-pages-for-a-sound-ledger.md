@@ -1,0 +1,13 @@
+# W8111: a brief replacement of a site pages that a sound ledger has gone back
+
+**Status:** open
+
+**Found by** `ranpool search --kinds ledger`, in 3 of 30,000 schedules: seeds 812000624, 812027128 and 812029795. 0.8.0 does the same on each.
+
+**How it showed.** A site's address goes to a new host, and back to the old one 3 to 4 ms later. About then its upper node crashes, or the site moves to another. `RanpoolLedgerBehind` then fires, although nothing was restored or lost.
+
+**Cause.** `Places::claim` gets a mark for a generation above the ledger's highest, and takes that for proof of a backup. How the site came by that generation was not traced. One guess is that `SiteLink::answer` sends the head's `base` once the run's record is synced, although `give_up_present` may have raised it since.
+
+**What was tried.** Nothing yet. It was found at the end of a round.
+
+**Test.** `search.Search.ASiteThatIsReplacedForAMomentLeavesItsLedgerSound`, which is marked. It showed on 12 of 12 seeds.
