@@ -6,8 +6,8 @@
 
 **How it showed.** A site's address goes to a new host, and back to the old one 3 to 4 ms later. About then its upper node crashes, or the site moves to another. `RanpoolLedgerBehind` then fires, although nothing was restored or lost.
 
-**Cause.** `Places::claim` gets a mark for a generation above the ledger's highest, and takes that for proof of a backup. How the site came by that generation was not traced. One guess is that `SiteLink::answer` sends the head's `base` once the run's record is synced, although `give_up_present` may have raised it since.
+**Cause.** `Places::claim` gets a mark for a generation above the ledger's highest, and takes that for proof of a backup. How the site came by that generation was not traced.
 
-**What was tried.** Nothing yet. It was found at the end of a round.
+**What was tried.** A wrong guess was that `SiteLink::answer` sends a `base` which `give_up_present` has raised and the application has not synced. With a wait for that sync, all three schedules still failed.
 
 **Test.** `search.Search.ASiteThatIsReplacedForAMomentLeavesItsLedgerSound`, which is marked. It showed on 12 of 12 seeds.
