@@ -128,12 +128,48 @@ The first submission of these fixes was refused for one live test, [which stoppe
 
 These are known and have no bug file:
 
-- Since the data path was changed, [a few takeovers lose soft buffers, and fewer slots of overloaded peak cells are on time](roofline.md#by-turns-with-071).
+- Since the data path was changed, [fewer slots of overloaded peak cells are on time](roofline.md#by-turns-with-071).
 - Two simulated networks that 0.7.1 did not carry are worse now, and were not traced. A large pool sends 506,000 datagrams as it starts, against 306,000. One site of nine carriers has 48% refused, against 38%.
 - With equalised layers, the row of `bench_phy_tables interference` with a neighbouring cell reads 0.16 dB worse than 0.7.1 on its own seed, and 0.09 over 48 seeds. After four transmissions they need 0.10 to 0.16 dB more, which no table covers.
 - A waiting `pool init` exits with 2 if an upper node is added and takes a site meanwhile. It says to try again.
 - Two rests of [W2500](bugs/W2500-restore-counts-too-many-as-lost.md), by reading. If a restore is accepted while its site is away, and that site restarts twice before the servers answer, blocks that were given up may count as lost. And the gaps of a user that attaches to the old run after an adoption, within the 0.9 s of a lease, count as earlier ones.
-- An upper node that crashes within 250 ms of a site's pause may lose the ticket for it.
 - While a site's upper node is away, a server's drain ends once the sites have moved, with no new roll.
 - A cell that goes deaf with under four devices raises no page.
 - The reference application has fixed room for its ledgers, and no ticket before it stops.
+
+## The testers of 0.8.1
+
+All were models that had written none of the code. They had the brief, the promises and the known bugs, and played the real programs in stretched time on a busy host.
+
+Three tested 0.8.0, for 35 to 50 minutes each.
+
+| Part | What it played | Finds |
+| --- | --- | --- |
+| The clients' record | 86 random runs of 23 mixes, with 7,185 faults and 1,476,002 ACKs. Its checker judged each block by its holders. 207 blocks were lost, each with a page and only after every copy had gone | W6103, and three ways to a block with no ACK (W8104, W8105) |
+| Pools of DUs, and the codec | Ten random runs with 320 of the operator's procedures, and a soak of 124,000 PUSCHs | O8405, W8510, W8513, O8515, T8516 |
+| The operator's tools, and the alerts under Prometheus | 27 random runs with about 375 procedures, and 16 restores | W8600, O8601, W8511, W8512, W8514 |
+
+Others then tried to break the fixes, for 20 to 30 minutes each. **Five of the fixes did not hold,** though each had passed its own tests and the script that first showed its bug.
+
+| Part | Finds | Only read |
+| --- | --- | --- |
+| The library, the DU client and the planner | Two restores that L8500's fix missed, of which L8517 stays open. H8507 with slow checkpoints. W8402's fix refused good blocks | T7100, H2901, H6101, W8403, O8404, O8405 |
+| The ledger and the spool, with five upgrades from 0.8.0 | Two restores that L8101's fix missed | W6100, L8102, W8103, W8106, L8107, O8004, L1620, H8306 |
+| Keys, names and health | W8702, which W8303's fix had caused, and O8700 and O8701 | T8308, W8311, W8510 to W8514, O8515 |
+
+The second of these also played 25 random runs of the record check on 62cc99b1, with 1,747 faults and 523,915 ACKs. No tester tried the fixes of the OCUDU connector.
+
+These runs were flagged and not traced:
+
+- `disk` 3200016, on 62cc99b1: two upper nodes with slow or hung storage had logged their stop, and had not ended. They were probably waiting in `finish`, as documented.
+- Three runs on 0.8.0 had late slots or refusals while the host stalled, and were not played again on a quiet one.
+
+These are leads, by reading unless it says otherwise:
+
+- Warrants' numbers repeat after a restore, so a second restore to a newer backup may take the wrong site's word for a proof.
+- `keys enter` once took a key that 0.8.0 had retired, with the store intact. Sites that run on through a mistaken `enter` stay locked out if the store is then restored.
+- The fix of W8403 may miss a deaf carrier whose devices skip grants.
+- `apply` takes more layers, but keeps the first `carrier.ul_layers` for timing and memory.
+- A DU whose TDD pattern has no uplink slot never gets into service.
+- A hung thread of a site that has no downlink may raise no alert.
+- Of 63 pages that stood in the record check of 0.8.0, 44 had lost nothing. That check still judges pages by the faults, and not by the holders.

@@ -37,3 +37,5 @@ Each patch passes `git apply --check` on its commit. Most do not apply to today'
 `outside_scripts.patch` is no path that lost. It makes the testers' outside scripts follow the interfaces of 0.8.0: `pool init`, one store, `will_resend` and the result of `transmit`. It changes none of their demands.
 
 `planar_estimator.patch` applies to 5322991f. It keeps the estimator with pilots across the lanes and tunes it, which is [slower with four antennas and faster with one](../one-estimator.md#which-estimator-stays).
+
+`reading_patience.patch` is [the attempt at H8508](../bugs/H8508-large-ledger-passes-between-upper-nodes.md). `record_holders.patch` is no path that lost. It makes the testers' check of the clients' record judge each block by its holders, and adds one command that plays it.
