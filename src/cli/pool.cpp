@@ -307,7 +307,7 @@ void advance_map(const Options& options) {
   update_turns(*membership::open_turn_store(options.folder, pool.settings), pool.settings,
                [&](membership::TurnBook& book) {
                  // A start leaves the map's version as it is.
-                 book.end_proofs(pool.settings.servers, pool_age);
+                 book.end_proofs(pool.settings.servers, pool.settings.sites, pool_age);
                  if (!has_gone_back) return;
                  // Its words may have been used since.
                  for (auto& [site, turn] : book.turns) {

@@ -104,6 +104,7 @@ TurnBook::TurnBook(const protocol::Settings& settings, const std::string& json) 
 
 TurnBook TurnBook::of_a_trial(int sites) {
   TurnBook book;
+  // The store may be empty, or from before a site's first turn.
   for (int site = 0; site < sites; ++site) book.turns[site].admitted = node::Turn::kAnyMark;
   return book;
 }
@@ -114,14 +115,14 @@ node::Starts TurnBook::starts() const {
   return all;
 }
 
-void TurnBook::end_proofs(int count, std::chrono::seconds pool_age) {
+void TurnBook::end_proofs(int count, int sites, std::chrono::seconds pool_age) {
   // A life counts the seconds of the pool's age by its host's clock, and a few more for each quick restart.
   constexpr std::int64_t kLead = 86'400;
   for (int server = 0; server < count; ++server) {
     node::Start& start = servers[server].start;
     start = {.life = static_cast<Life>(std::max<std::int64_t>(start.life, pool_age.count()) + kLead)};
   }
-  for (auto& [site, turn] : turns) turn.is_restored = turn.number != 0;
+  for (int site = 0; site < sites; ++site) turns[site].is_restored = true;
 }
 
 std::string TurnBook::json(const protocol::Settings& settings) const {

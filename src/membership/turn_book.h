@@ -42,7 +42,7 @@ struct TurnBook {
   /// `ranpool pool advance`. The store may have forgotten a start, so none that runs now is a witness any
   /// more: each must take a new life. Nor does a turn show any more that its ledger is the latest. `pool_age`
   /// is in wall time.
-  void end_proofs(int count, std::chrono::seconds pool_age);
+  void end_proofs(int count, int sites, std::chrono::seconds pool_age);
   bool operator==(const TurnBook&) const = default;
 
   node::Turns::BySite turns;

@@ -64,10 +64,7 @@ bool Inquiry::is_closed() const { return std::ranges::all_of(ledger_.runs(), &Ru
 
 bool Inquiry::follows_a_restore() const {
   const node::Turn stored = context_.host.turns().stored(ledger_.site()).value_or(node::Turn{});
-  // A run is recorded only under a turn.
-  const Head& head = ledger_.head();
-  const bool has_gone_back = stored.number < head.turn || (stored.number == 0 && head.present != 0);
-  return has_gone_back || stored.is_restored || stored.adoption.ledgers.contains(context_.self.index());
+  return stored.is_restored || stored.adoption.ledgers.contains(context_.self.index());
 }
 
 bool Inquiry::has_sites_proof() const {

@@ -62,7 +62,7 @@ class Inquiry {
   bool on_answer(const node::Envelope& from, const protocol::FreedSamples& answer, Bytes ends);
   /// The ledger is known to be behind, and goes on.
   void waive() { end(Result::kPassed); }
-  /// Whether the store has gone back, or the operator has said that it or this node's storage has.
+  /// Whether the operator has said that the store, or this node's storage, has gone back.
   bool follows_a_restore() const;
 
  private:

@@ -23,6 +23,11 @@ class AdoptAfterARestore(FaultTest):
         stop_all(pool)
         self.expect_a_page_for_a_backup(pool)
 
+    def test_backup_of_a_stopped_pool_beside_an_emptied_store_pages(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        stop_all(pool)
+        self.expect_a_page_for_a_backup(pool, is_store_emptied=True)
+
     def test_backup_of_a_store_with_an_accept_pages(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.power_off(pool.site, *pool.servers)
@@ -33,16 +38,17 @@ class AdoptAfterARestore(FaultTest):
         pool.command("accept")
         self.expect_a_page_for_a_backup(pool)
 
-    def expect_a_page_for_a_backup(self, pool: Pool) -> None:
+    def expect_a_page_for_a_backup(self, pool: Pool, is_store_emptied: bool = False) -> None:
         assert pool.etcd
         backup, snapshot = pool.upper.ledgers.read_bytes(), pool.etcd.snapshot()
         pool.start()
         pool.serve()
         pool.power_off(*pool.nodes)
         pool.upper.ledgers.write_bytes(backup)
-        pool.etcd.restore(snapshot)
+        version = pool.map_version()
+        pool.etcd.restore(None if is_store_emptied else snapshot)
         pool.until("etcd answers", pool.etcd.answers)
-        pool.command("advance", pool.map_version())
+        pool.command("advance", max(version, 1) if is_store_emptied else pool.map_version())
         pool.start()
         pool.expect("it pages", lambda: pool.upper.metric("runs_in_doubt"))
         pool.serve()

@@ -189,7 +189,7 @@ TEST(TurnBookTest, AnAdvanceOutranksEveryStartAlsoOneThatTheStoreNeverHad) {
   const protocol::Settings settings;
   TurnBook book;
   book.servers[0].start = {7, 5'000'000};
-  book.end_proofs(2, std::chrono::seconds(1000));
+  book.end_proofs(2, 1, std::chrono::seconds(1000));
   const node::Starts starts = TurnBook(settings, book.json(settings)).starts();
   EXPECT_TRUE(starts.at(0).outranks({7, 5'000'003}));
   EXPECT_TRUE(starts.at(1).outranks({8, 1003}));
@@ -199,7 +199,7 @@ TEST(TurnBookTest, AnAdvanceEndsTheProofOfEachTurn) {
   const protocol::Settings settings;
   TurnBook book;
   book.turns[0] = {.number = 3, .value = 9};
-  book.end_proofs(2, std::chrono::seconds(1000));
+  book.end_proofs(2, 1, std::chrono::seconds(1000));
   EXPECT_TRUE(TurnBook(settings, book.json(settings)).turn_of(0).is_restored);
 }
 

@@ -217,7 +217,7 @@ TEST_F(BackupOfAStoppedPool, PagesIfTheStoreWasRestored) {
 
 TEST_F(BackupOfAStoppedPool, PagesIfTheStoreWasEmptied) {
   reboot_site();
-  turn() = {};
+  turn() = {.is_restored = true};
   EXPECT_TRUE(pages());
 }
 
