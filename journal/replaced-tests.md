@@ -590,6 +590,6 @@ The fixes of 0.8.1 change the size and timing of messages, which changes the see
 | T18, `sim-admit-thin-ports-two-antennas` | Seed 98 of 300 | Seed 125 of 300 | The marked case also plays seed 125, and keeps all that it had |
 | T2, the surge of slow blocks | Seed 31 of 56 | Seeds 6 and 25 of 56 | **Seed 6 had to hold, and now shows the bug.** It has moved to the marked test, which began at seed 56. `ACrashAmongSlowBlocks` demands ten seeds where it demanded eight |
 
-One failure in 56 against two cannot show that T2 has got worse, nor rule that out.
+A second model found T18's change as strict, and **T2's less strict**, since the added seeds do not replace seed 6. That seed was not traced. One failure in 56 against two cannot show that T2 has got worse, nor rule that out.
 
 `faults.revocation_from_an_older_copy_of_the_keys_undoes_none` needs a `master` that lacks a revocation, which the fix of O8701 prevents while the store answers. So its second `revoke` now runs with etcd stopped and the folder's record removed. Its assertions are unchanged.

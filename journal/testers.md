@@ -149,15 +149,16 @@ Three tested 0.8.0, for 35 to 50 minutes each.
 | Pools of DUs, and the codec | Ten random runs with 320 of the operator's procedures, and a soak of 124,000 PUSCHs | O8405, W8510, W8513, O8515, T8516 |
 | The operator's tools, and the alerts under Prometheus | 27 random runs with about 375 procedures, and 16 restores | W8600, O8601, W8511, W8512, W8514 |
 
-Others then tried to break the fixes, for 20 to 30 minutes each. **Five of the fixes did not hold,** though each had passed its own tests and the script that first showed its bug.
+Others then tried to break the fixes, for 20 to 30 minutes each. **Six of the fixes did not hold,** though each had passed its own tests and the script that first showed its bug.
 
 | Part | Finds | Only read |
 | --- | --- | --- |
 | The library, the DU client and the planner | Two restores that L8500's fix missed, of which L8517 stays open. H8507 with slow checkpoints. W8402's fix refused good blocks | T7100, H2901, H6101, W8403, O8404, O8405 |
 | The ledger and the spool, with five upgrades from 0.8.0 | Two restores that L8101's fix missed | W6100, L8102, W8103, W8106, L8107, O8004, L1620, H8306 |
+| The later fixes of those finds | One more restore for each of L8101 and L8500, and a spare that W8602's fix let through. No tester tried the fixes of these three | W8402, O8700, W8702, W8110 |
 | Keys, names and health | W8702, which W8303's fix had caused, and O8700 and O8701 | T8308, W8311, W8510 to W8514, O8515 |
 
-The second of these also played 25 random runs of the record check on 62cc99b1, with 1,747 faults and 523,915 ACKs. No tester tried the fixes of the OCUDU connector.
+The tester of the ledger also played 25 random runs of the record check on 62cc99b1, with 1,747 faults and 523,915 ACKs. No tester tried the fixes of the OCUDU connector.
 
 These runs were flagged and not traced:
 

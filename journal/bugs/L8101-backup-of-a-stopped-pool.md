@@ -12,6 +12,8 @@
 
 **Two ways round the first fix.** A model that tested it lost about 1,400 blocks with no page in each. An emptied store had no turn for `advance` to mark, so it now marks every site. And an `accept` inside the restored store settled the ledger's last open run, which then passed for a proof. So after a restore the ledger always notes the runs that it may not know, which gives the page a new name. `faults.backup_of_a_stopped_pool_beside_an_emptied_store_pages` and `faults.backup_of_a_store_with_an_accept_pages` fail without these.
 
+A further model found a third way. If the accepted page was itself of an earlier restore, it kept its name, and about 310 blocks went with no page. So `advance` now always drops an `accept` that waits in the store. `faults.backup_of_a_store_with_an_accept_of_an_earlier_restore_pages` shows that.
+
 **A wrong turn.** A ledger that is ahead of the store was first taken for restored by itself, with no command. Two fault tests then failed, rightly: every emptied store paged, and one page never cleared.
 
 **Test.** `upper.BackupOfAStoppedPool.*`, `faults.backup_of_a_stopped_pool_and_its_store_pages`, and `NO_ENDED_PROOF` in the model.

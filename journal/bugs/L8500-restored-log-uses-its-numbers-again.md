@@ -12,6 +12,8 @@
 
 **The first fix failed.** It used the pool's time, and only for a ledger that was known to be behind. A model that tested it lost blocks in two ways. A node that starts before all others takes its turn before it knows the pool's time, so the jump was 0. And after a blackout nobody can refute a backup, so it is never noted as behind, though the operator has adopted it.
 
+The second fix counted only an `adopt` that named the node itself. An heir that started first then used the numbers again, and a further model lost about 620 blocks that way. Any `adopt` for the site counts now, and the manual says to name every node that has the storage.
+
 **Tests.** `durable.RestoredLog.*` and `upper.BackupOfAStoppedPool.TellsItsApplicationOfTheAdoptionThoughNobodyRefutesIt`. The first two of the former failed on 0.8.0. The script that found the bug then lacked none of its blocks.
 
 **Cost.** Numbers are no longer dense after a restore, and need all 64 bits. The changelog says so. A note costs one checksum more, and blocks cost nothing.

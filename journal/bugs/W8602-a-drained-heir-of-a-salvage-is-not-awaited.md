@@ -15,3 +15,5 @@
 **Cost.** One read of the map, and one `pool add` for an operator who drained the server to stop it.
 
 **An option that lost.** To have the census wait for a drained server that answers with `unread`. That flag is for a spool that cannot be read. A server that is still reading is silent, and looks like one that is off.
+
+**Spares.** A model that tested the fix found that a spare passed for a server in service while the map had never been written. The guard now leaves spares out, as every other reader of the map does. `faults.salvage_refuses_a_spare_that_has_not_joined` shows that.

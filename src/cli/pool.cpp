@@ -308,10 +308,9 @@ void advance_map(const Options& options) {
                [&](membership::TurnBook& book) {
                  // A start leaves the map's version as it is.
                  book.end_proofs(pool.settings.servers, pool.settings.sites, pool_age);
-                 if (!has_gone_back) return;
-                 // Its words may have been used since.
+                 // Its words may have been used since. An `adopt` may also have been given for this restore.
                  for (auto& [site, turn] : book.turns) {
-                   turn.adoption = {};
+                   if (has_gone_back) turn.adoption = {};
                    turn.accepted = {};
                  }
                });

@@ -17,7 +17,9 @@ void require_in_service(const daemon::NodeOptions& heir, const protocol::Setting
   membership::State state = membership::State::kIn;
   try {
     const auto store = membership::open_store(heir.folder);
-    state = pool_map_of(*store, store->read({}), settings).state(heir.node);
+    membership::PoolMap pool_map = pool_map_of(*store, store->read({}), settings);
+    pool_map.leave_out(live::read_address_book(heir.folder / daemon::kAddressBookFile).spares);
+    state = pool_map.state(heir.node);
   } catch (const std::runtime_error& error) {
     // The disk may be readable only now.
     fmt::print(stderr, "ranpool: make sure that {} is in service, since the pool map cannot be read: {}\n",

@@ -64,7 +64,8 @@ bool Inquiry::is_closed() const { return std::ranges::all_of(ledger_.runs(), &Ru
 
 bool Inquiry::follows_a_restore() const {
   const node::Turn stored = context_.host.turns().stored(ledger_.site()).value_or(node::Turn{});
-  return stored.is_restored || stored.adoption.ledgers.contains(context_.self.index());
+  // An heir reads the same storage as the node that was named.
+  return stored.is_restored || !stored.adoption.ledgers.empty();
 }
 
 bool Inquiry::has_sites_proof() const {

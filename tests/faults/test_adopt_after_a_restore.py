@@ -38,6 +38,18 @@ class AdoptAfterARestore(FaultTest):
         pool.command("accept")
         self.expect_a_page_for_a_backup(pool)
 
+    def test_backup_of_a_store_with_an_accept_of_an_earlier_restore_pages(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        stop_all(pool)
+        pool.power_off(*pool.nodes)
+        pool.command("advance", pool.map_version())
+        pool.start()
+        pool.until("it pages", lambda: pool.upper.metric("runs_in_doubt"))
+        pool.serve(200)
+        stop_all(pool)
+        pool.command("accept")
+        self.expect_a_page_for_a_backup(pool)
+
     def expect_a_page_for_a_backup(self, pool: Pool, is_store_emptied: bool = False) -> None:
         assert pool.etcd
         backup, snapshot = pool.upper.ledgers.read_bytes(), pool.etcd.snapshot()

@@ -53,3 +53,13 @@ class Salvage(FaultTest):
         pool.start(heir)
         pool.judge(may_alarm=True)
         self.assertEqual(pool.upper.metric("lost_blocks_total"), 0)
+
+    def test_salvage_refuses_a_spare_that_has_not_joined(self) -> None:
+        pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
+        dead, spare = pool.servers[0], pool.servers[3]
+        pool.leave_blocks_waiting()
+        pool.power_off(dead)
+        salvage = PROGRAM, "salvage", spare.folder, spare.index, "--from", dead.spool / dead.name
+        ran = spare.host.run(*salvage, check=False)
+        self.assertEqual(ran.status, REFUSED, ran.output)
+        self.assertIn(f"pool add DIR {spare}", ran.output)

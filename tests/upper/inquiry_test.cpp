@@ -240,6 +240,14 @@ TEST_F(BackupOfAStoppedPool, TellsItsApplicationOfTheAdoptionThoughNobodyRefutes
   EXPECT_TRUE(shows_it());
 }
 
+TEST_F(BackupOfAStoppedPool, AlsoAtAnHeirOfTheNodeThatWasNamed) {
+  reboot_site();
+  turn().adopt(kUpper.index() + 1, 7);
+  ASSERT_TRUE(starts_with(stage.application.ledgers));
+  EXPECT_TRUE(std::ranges::any_of(stage.application.ledgers[kSite.index()],
+                                  [](const auto& kept) { return shows_restore(kept.second); }));
+}
+
 TEST_F(BackupOfAStoppedPool, IsProvenAfterARestoreByTheSiteThatSealedIt) {
   turn().is_restored = true;
   EXPECT_FALSE(pages());
