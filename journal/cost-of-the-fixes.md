@@ -95,3 +95,16 @@ cf94a75c and a035330f then ran in the same way, on a noisier host of the same ki
 | Its carrier-slot, us | 17.5, 14.8, 17.1, 14.7, 14.2 | 16.0, 15.1, 16.7, 15.3, 16.1 |
 
 The late slots that are left were not traced, and stay under [T2](bugs/T2-late-in-surges.md). The first pool, which is offered several times what it can carry, now left more of its downlink blank. Its host was noisier in three of those turns, so that is not pinned on a fix.
+
+## The fixes of 0.8.1
+
+They add four bytes to each `Confirm`, a message to some plans after a pair has changed, and a few checks for each block at the site. The busy hour was played live at true time on DPDK, by turns with 0.8.0 and on the same seeds, on an idle virtual machine of 32 AMD EPYC CPUs. The host's stalls were not measured.
+
+| In three turns | 0.8.0 | 0.8.1, at a85f7a8b |
+| --- | --- | --- |
+| Carriers a core that were carried, of 2 to 5 | 4, 3, 4 | 4, 4, 4 |
+| Microseconds a carrier-slot, at three a core | 57.6, 57.5, 53.4 | 58.1, 58.0, 53.6 |
+| The same at four a core | 53.9, 62.2, 53.8 | 55.6, 55.6, 53.7 |
+| Slots on time at four a core, leaving nothing out | 99.85, 99.37, 99.68% | 99.91, 99.52, 99.92% |
+
+The difference is smaller than that between turns. No fix was timed by itself.
