@@ -29,6 +29,11 @@ Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store,
   running_.reserve(kMostRunning);
 }
 
+// Jobs that are under way go with the arena, which knows nothing of what their readings have on the heap.
+Recovery::~Recovery() {
+  for (RedecodeJob* job : running_) job->readings = {};
+}
+
 bool Recovery::on_site_datagram(const node::Datagram& datagram) {
   Site* site = sites_.find(datagram.envelope.from.index());
   if (site == nullptr) return false;

@@ -12,6 +12,9 @@ namespace ranpool::server {
 class Recovery {
  public:
   Recovery(protocol::Context& context, Sites& sites, JobQueue& jobs, Store& store, Relayer& relayer);
+  Recovery(const Recovery&) = delete;
+  Recovery& operator=(const Recovery&) = delete;
+  ~Recovery();
 
   /// Whether the datagram was good.
   bool on_site_datagram(const node::Datagram& datagram);
@@ -63,7 +66,7 @@ class Recovery {
   Queue whole_;
   std::size_t record_bytes_ = 0;
   std::vector<Use> use_;  ///< by site
-  std::vector<const node::Job*> running_;
+  std::vector<RedecodeJob*> running_;
 };
 
 }  // namespace ranpool::server
